@@ -91,17 +91,17 @@ paths:
         content: {application/octet-stream: {}}
       responses:
         "202":
-          description: The update is durable, its header is signed, and it will be judged timely if the node stays connected.
+          description: The update and its signed header are durable at this node. Only the round's decision says whether it counts.
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [round, payload_hash]
+                required: [round, payload_hash, state]
                 properties:
                   round: {$ref: "#/components/schemas/Count"}
                   payload_hash: {$ref: "#/components/schemas/Hash"}
-                  held_seconds: {type: number, minimum: 0, description: How long the node held the response after it had sent the update.}
+                  state: {type: string, enum: [queued, accepted, excluded], description: "queued, unless the request repeats an update of a decided round."}
         default: {$ref: "#/components/responses/Error"}
   /v1/models/{round}:
     get:
@@ -335,7 +335,6 @@ components:
                 enum: [bad_request, invalid_update, unauthorized, forbidden, not_found, method_not_allowed, late,
                        already_published, round_not_open, banned, pruned, too_large, internal, unavailable, not_current]
               message: {type: string}
-              held_seconds: {type: number, minimum: 0, description: How long the node held the response to an update that it had signed.}
 
   schemas:
     Count: {type: integer, minimum: 0}
@@ -353,7 +352,7 @@ components:
         phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed, replaced]}
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
-        seconds_to_deadline: {type: number, minimum: 0, description: Until the full nodes stop taking headers. The round period until round 1's timer starts.}
+        seconds_to_deadline: {type: number, minimum: 0, description: An upper bound of the time until the full nodes stop taking headers. It only falls. The round period until round 1's timer starts.}
         seconds_to_publish: {type: number, minimum: 0, description: When the trainer should have sent its update.}
         network_id: {$ref: "#/components/schemas/Hash"}
         participant: {type: [integer, "null"], description: Null while `membership` is `joining`.}

@@ -38,7 +38,6 @@ var errorMappings = []struct {
 	{node.ErrModelUnavailable, http.StatusServiceUnavailable, CodeUnavailable},
 	{node.ErrRecoveryRefused, http.StatusBadRequest, CodeBadRequest},
 	{node.ErrNotSigning, http.StatusServiceUnavailable, CodeUnavailable},
-	{node.ErrUnconfirmed, http.StatusServiceUnavailable, CodeUnavailable},
 	{node.ErrClosed, http.StatusServiceUnavailable, CodeUnavailable},
 	{context.Canceled, http.StatusServiceUnavailable, CodeUnavailable},
 }

@@ -142,7 +142,7 @@ func TestRoundThroughClient(t *testing.T) {
 	requireCode(err, CodeRoundNotOpen)
 	first, err := publishUpdate(0, 1, 0)
 	requireNoError(t, err)
-	if retry, err := publishUpdate(0, 1, 0); err != nil || retry.Round != first.Round || retry.PayloadHash != first.PayloadHash {
+	if retry, err := publishUpdate(0, 1, 0); err != nil || retry != first || first.State != node.UpdateQueued {
 		t.Fatalf("identical retry returned %+v and %v, expected %+v", retry, err, first)
 	}
 	_, err = publishUpdate(0, 1, 100)
@@ -155,6 +155,9 @@ func TestRoundThroughClient(t *testing.T) {
 	status, err := client.WaitForStatus(ctx, 2, testTimeout)
 	if err != nil || status.FinalizedRound != 1 || status.Published {
 		t.Fatalf("status is %+v, error %v", status, err)
+	}
+	if retry, err := publishUpdate(0, 1, 0); err != nil || retry.State != node.UpdateAccepted {
+		t.Fatalf("identical retry after the decision returned %+v and %v, expected the state %q", retry, err, node.UpdateAccepted)
 	}
 	var document struct {
 		ModelHash string `json:"model_hash"`

@@ -36,8 +36,6 @@ type Error struct {
 	HTTPStatus int    `json:"-"`
 	Code       string `json:"code"`
 	Message    string `json:"message"`
-	// HeldSeconds is as in PublishResult, for a publish request that failed after its update was signed.
-	HeldSeconds float64 `json:"held_seconds,omitempty"`
 }
 
 func (e *Error) Error() string {
@@ -126,8 +124,8 @@ type Network struct {
 type PublishResult struct {
 	Round       uint64 `json:"round"`
 	PayloadHash string `json:"payload_hash"`
-	// HeldSeconds is the time for which the node held the response after it had signed and sent the update.
-	HeldSeconds float64 `json:"held_seconds"`
+	// State is node.UpdateQueued, unless the request repeats an update of a decided round.
+	State node.UpdateState `json:"state"`
 }
 
 // LossReport is the body of PUT /v1/rounds/{r}/loss. It is informational: it stays on the lab's own node.

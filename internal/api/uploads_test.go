@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -10,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-
-	"github.com/jinhollow/jinhollow/certificate"
 )
 
 func TestReadErrorOfBodyIsRetryable(t *testing.T) {
@@ -27,36 +24,5 @@ func TestReadErrorOfBodyIsRetryable(t *testing.T) {
 				t.Errorf("%s after %q: response is %d %s, expected 503", target, readError, response.Code, response.Body)
 			}
 		}
-	}
-}
-
-// discardingPublisher reports each update, and leaves the node without one, so that every response is held.
-type discardingPublisher chan struct{}
-
-func (p discardingPublisher) Publish(context.Context, uint64, io.Reader) (certificate.Header, error) {
-	p <- struct{}{}
-	return certificate.Header{}, nil
-}
-
-func TestHeldResponseHasNoUploadSlot(t *testing.T) {
-	const requestCount = maxConcurrentUploads + 1
-	server := NewServer(startTestNetwork(t)[0].server.node, Tokens{Vote: testToken})
-	published, answered := make(discardingPublisher, requestCount), make(chan struct{}, requestCount)
-	server.Publisher = published
-	for range requestCount {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/rounds/1000/update", nil)
-		request.Header.Set("Authorization", "Bearer "+testToken)
-		go func() {
-			server.ServeHTTP(httptest.NewRecorder(), request)
-			answered <- struct{}{}
-		}()
-		select {
-		case <-published:
-		case <-answered:
-			t.Fatal("an upload has waited for the end of a held response")
-		}
-	}
-	if len(answered) > 0 {
-		t.Error("a response was not held until the last upload")
 	}
 }

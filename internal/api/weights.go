@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
@@ -49,13 +48,8 @@ func (s *Server) publishBody(r *http.Request, body *bufio.Reader, maxBodyBytes i
 	if err != nil {
 		return PublishResult{}, err
 	}
-	signedAt := time.Now()
-	if err := s.node.ConfirmUpdate(r.Context(), round); err != nil {
-		apiError := convertError(err)
-		apiError.HeldSeconds = time.Since(signedAt).Seconds()
-		return PublishResult{}, apiError
-	}
-	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String(), HeldSeconds: time.Since(signedAt).Seconds()}, nil
+	state, err := s.node.GetUpdateState(header)
+	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String(), State: state}, err
 }
 
 // convertReadError makes a failed read of an update retryable, unless the body is too large.

@@ -48,7 +48,6 @@ func TestCleanStopAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 				for _, lab := range w.Labs[:5] {
 					lab.MustPublish(2)
 				}
-				w.Require(stopping.ConfirmUpdate(w.Context, 2))
 				time.Sleep(stopping.GetStatus().TimeToDeadline - test.beforeDeadline)
 				if last := w.Labs[5]; test.closesEarly {
 					time.AfterFunc(time.Second/2, func() { _, _ = last.PublishVariant(2, 0) })
@@ -117,7 +116,6 @@ func TestDrainDirectlyAfterARestartKeepsTheUpdate(t *testing.T) {
 					lab.MustPublish(2)
 				}
 				stopping := w.Labs[index]
-				w.Require(stopping.ConfirmUpdate(w.Context, 2))
 				stopping.Stop()
 				stopping.Start()
 				w.Require(stopping.Drain(w.Context))
@@ -206,7 +204,6 @@ func TestDrainInRound1WaitsForAQuorumUntilATimeout(t *testing.T) {
 				w.StartAll()
 				stopping := w.Labs[test.index]
 				stopping.MustPublish(1)
-				w.Require(stopping.ConfirmUpdate(w.Context, 1))
 				for _, lab := range w.Labs {
 					_ = lab.Kill()
 				}

@@ -46,7 +46,7 @@ func (c earlyCatchUp) ServeCall(now time.Duration, input *catchup.Input) *nodepb
 }
 
 // Node 0 is honest and 10 s early. The faulty node 1 closes the round with it, and tells nobody.
-func TestAnswerMatchesTheTableIfOneHonestDeadlineIsEarly(t *testing.T) {
+func TestStateMatchesTheTableIfOneHonestDeadlineIsEarly(t *testing.T) {
 	const lead = 10 * time.Second
 	for _, publishLead := range []time.Duration{5 * time.Second, 600 * time.Millisecond, 50 * time.Millisecond, -50 * time.Millisecond} {
 		t.Run(fmt.Sprint(publishLead), func(t *testing.T) {
@@ -63,18 +63,14 @@ func TestAnswerMatchesTheTableIfOneHonestDeadlineIsEarly(t *testing.T) {
 				w.RunRound(1)
 				time.Sleep(w.Labs[0].GetStatus().TimeToDeadline - publishLead)
 				publishers := w.Labs[3:5]
-				for _, lab := range publishers {
-					lab.MustPublish(2)
-				}
-				for _, lab := range publishers {
-					err := lab.ConfirmUpdate(w.Context, 2)
-					defer func() {
-						w.WaitForRound(2)
-						kind := nodetest.Must(lab.GetRound(2)).Decision.Table[lab.Index].Kind
-						if (err == nil) == (kind == certificate.Missing) || err != nil && publishLead > time.Second {
-							t.Errorf("the answer of lab %d is %v, and the table has %s", lab.Index, err, kind)
-						}
-					}()
+				headers := []certificate.Header{publishers[0].MustPublish(2), publishers[1].MustPublish(2)}
+				w.WaitForRound(2)
+				for index, lab := range publishers {
+					state, err := lab.GetUpdateState(headers[index])
+					kind := nodetest.Must(lab.GetRound(2)).Decision.Table[lab.Index].Kind
+					if (err == nil) == (kind == certificate.Missing) || state != node.UpdateAccepted && publishLead > time.Second {
+						t.Errorf("the state of lab %d is %q with error %v, and the table has %s", lab.Index, state, err, kind)
+					}
 				}
 			})
 		})

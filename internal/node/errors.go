@@ -24,8 +24,6 @@ var (
 	ErrAlreadyPublished = replica.ErrAlreadyPublished
 	ErrNotSigning       = replica.ErrNotSigning
 	ErrBanned           = replica.ErrBanned
-	// ErrUnconfirmed: the update is signed and sent, but the node does not know yet whether it is timely.
-	ErrUnconfirmed = errors.New("the update is sent, but not yet known to be timely")
 	// ErrNotCurrent: the answer needs the latest state, and the node has not confirmed that it has that.
 	ErrNotCurrent = errors.New("the node is not current")
 	// ErrInvalidUpdate: the body is not a valid update of the model's tensors.

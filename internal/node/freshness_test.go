@@ -57,11 +57,12 @@ func TestCutOffNodeRefusesAnUpdateOfADecidedRound(t *testing.T) {
 			heal := w.Partition(lab)
 			w.Require(w.Labs[0].WaitForDecision(w.Context, uint64(2+round)))
 			time.Sleep(8 * time.Second)
-			// A light node signs, and holds its answer until it has the table.
-			_, err := lab.PublishVariant(uint64(2+round), 0)
+			// A light node queues the update, and answers a retry by the table.
+			header, err := lab.PublishVariant(uint64(2+round), 0)
 			if err == nil {
 				time.AfterFunc(2*time.Second, heal)
-				err = lab.ConfirmUpdate(w.Context, uint64(2+round))
+				w.Require(lab.WaitForDecision(w.Context, header.Round))
+				_, err = lab.GetUpdateState(header)
 			} else {
 				heal()
 			}

@@ -158,7 +158,6 @@ func TestLabThatIsAddedAgainRestarts(t *testing.T) {
 		newKey := testnetwork.NewKey(100)
 		approveAmendment(w, genesis.Amendment{ReplaceKey: []genesis.KeyReplacement{{Participant: 5, PublicKey: newKey.Public()}}}, fullNodes)
 		runMemberRound(w, 4, w.Labs)
-		w.Require(lab.ConfirmUpdate(w.Context, 2))
 
 		lab.Stop()
 		lab.Key = newKey

@@ -10,39 +10,47 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
+// publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for the signer's registration.
+const publishWaitTimeout = 10 * time.Second
+
+// UpdateState is what a node knows of an update that it has signed.
+type UpdateState string
+
+// The states of an update. Only the last two are certified.
 const (
-	// publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for the signer's registration.
-	publishWaitTimeout = 10 * time.Second
-	// maxHoldTime bounds ConfirmUpdate. With publishWaitTimeout it is below the Python client's timeout of 60 s.
-	maxHoldTime = 45 * time.Second
+	UpdateQueued   UpdateState = "queued"
+	UpdateAccepted UpdateState = "accepted"
+	UpdateExcluded UpdateState = "excluded"
 )
 
-// ConfirmUpdate waits for the outcome of the update that Publish has signed in round number. It succeeds if the update is
-// timely, or will be if the node stays connected. It returns ErrLate if the certified table lacks the update, and
-// ErrUnconfirmed after maxHoldTime.
-func (n *Node) ConfirmUpdate(ctx context.Context, number uint64) error {
-	holdContext, cancel := context.WithTimeout(ctx, maxHoldTime)
-	defer cancel()
-	err := n.waitForSnapshot(holdContext, func(s *snapshot, status Status) bool {
-		return s.ConfirmedRound == number || status.DecidedRound >= number
-	})
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return fmt.Errorf("%w: round %d has no decision after %v; repeat the request with the same update", ErrUnconfirmed, number, maxHoldTime)
+// GetUpdateState returns the state of a result of Publish, or ErrLate if the certified table lacks it.
+func (n *Node) GetUpdateState(header certificate.Header) (UpdateState, error) {
+	head := n.chain.GetHead()
+	if header.Round > head.GetDecidedRound() {
+		return UpdateQueued, nil
 	}
-	if err == nil && n.GetStatus().DecidedRound >= number {
-		_, err = callOnLoop(ctx, n, func(l *loop) (bool, error) { return l.replica.GetPublicationOutcome(number) })
+	decision, err := n.getDecision(head, header.Round)
+	if err != nil {
+		return "", fmt.Errorf("read the decision of round %d: %w", header.Round, err)
 	}
-	return err
+	switch decision.Table[header.Participant].Kind {
+	case certificate.Accept:
+		return UpdateAccepted, nil
+	case certificate.Missing:
+		return "", replica.NewLateError(header.Round)
+	}
+	return UpdateExcluded, nil
 }
 
 // Publish encodes the safetensors pseudo-gradient in body, makes it durable and
 // signs its header. The node then delivers it in the background. An identical
 // retry returns the same payload hash, also in later rounds, and in the open round repairs the stored payload.
-// ConfirmUpdate says whether it is timely.
+// Only the round's certified table says whether the update counts.
 func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (certificate.Header, error) {
 	if err := n.waitForPublishableRound(ctx, number); err != nil {
 		return certificate.Header{}, err

@@ -285,12 +285,8 @@ func (r *recoveryRun) newTrainer(lab *nodetest.Lab, p *process, random *rand.Ran
 		if round = status.Round; status.Published || time.Now().Before(publishTime) {
 			return
 		}
-		decidedRound := r.reference.GetStatus().DecidedRound
+		decidedRound := p.GetStatus().DecidedRound
 		_, err := p.Publish(r.ctx, round, lab.BuildUpdate(round, uint64(random.Uint32())))
-		if err == nil && round <= decidedRound {
-			// A cut-off light node signs, and holds its answer.
-			err = p.ConfirmUpdate(r.ctx, round)
-		}
 		if err == nil && round <= decidedRound || errors.Is(err, node.ErrInvalidUpdate) {
 			r.T.Errorf("lab %d answers an update of round %d with error %v after round %d was decided", lab.Index, round, err, decidedRound)
 		}

@@ -74,18 +74,3 @@ func TestLongUploadLeavesTimeForSteps(t *testing.T) {
 		}
 	}
 }
-
-func TestHeldLateResponseDoesNotRaiseTheUploadDuration(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		io.Copy(io.Discard, request.Body)
-		writer.WriteHeader(http.StatusConflict)
-		io.WriteString(writer, `{"code": "late", "held_seconds": 3600}`)
-	}))
-	defer server.Close()
-	recipe := DefaultRecipe()
-	r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
-	r.unsent = &computedUpdate{task: Task{Round: 1}, values: recipe.BuildInitialWeights()}
-	if err := r.trainRound(t.Context(), 1); err != nil || r.uploadDuration != 0 {
-		t.Errorf("uploadDuration is %v (error %v), expected 0", r.uploadDuration, err)
-	}
-}

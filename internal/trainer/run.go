@@ -160,16 +160,16 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	if r.lab != nil {
 		go r.cancelLateUpload(uploadContext, round, cancel)
 	}
-	result, err := r.publishUpdate(uploadContext, round, update.values)
+	_, err = r.publishUpdate(uploadContext, round, update.values)
 	cancel(nil)
 	cancellation, isCancelled := errors.AsType[lateUploadError](err)
 	if err == nil {
-		r.uploadDuration = time.Since(startTime) - time.Duration(result.HeldSeconds*float64(time.Second))
+		r.uploadDuration = time.Since(startTime)
 	} else if isCancelled {
 		r.uploadDuration = cancellation.nextRoundDuration // The duration is unknown.
-	} else if apiError, ok := errors.AsType[*api.Error](err); ok && apiError.Code == api.CodeLate {
+	} else if api.GetErrorCode(err) == api.CodeLate {
 		// The node may have refused before the end of the upload.
-		r.uploadDuration = max(r.uploadDuration, time.Since(startTime)-time.Duration(apiError.HeldSeconds*float64(time.Second)))
+		r.uploadDuration = max(r.uploadDuration, time.Since(startTime))
 	}
 	if r.Hooks.AfterPublish != nil {
 		r.Hooks.AfterPublish(round, err)
@@ -284,7 +284,7 @@ func (r connectionReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float32) (api.PublishResult, error) {
-	ctx, timer := startIdleTimer(ctx, 2*r.idleTimeout) // The node may hold its response for 45 s.
+	ctx, timer := startIdleTimer(ctx, 2*r.idleTimeout) // The node encodes and stores the update before it responds.
 	defer timer.stop()
 	if r.produce == nil {
 		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(streamSyntheticUpdate(r.Recipe, r.Participant, round))))

@@ -23,4 +23,6 @@ Of 42 simulated partitions of a light node with one or two of 7 full nodes, 28 g
 
 **Cost.** One query, and up to 3 s in which the node is not current, in each round after such a suspicion.
 
-**Tests.** `TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples`, `TestNodesThatWerePartitionedTogetherReportNoLateDeadline`, `TestDeadlineCheckWithoutAQuorumTimesOut`.
+**Replaced.** The suspicion [could not be made complete](bug-late-deadline-after-early-closing.md), and was deleted when the deadline was specified as an upper bound.
+
+**Test.** `TestDeadlineOfNodesThatWerePartitionedTogetherIsAnUpperBoundThatFalls`.

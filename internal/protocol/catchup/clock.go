@@ -23,12 +23,8 @@ type roundClock struct {
 	// upperBounds holds each full node's smallest received+R, by creator index, and earliestBound the smallest of all.
 	upperBounds   []machine.Deadline
 	earliestBound machine.Deadline
-	// recentSamples holds those of the last MaxSampleAge, and possibly older ones.
-	recentSamples []sample
-	// promptPeers have given a sample within SlowCallAge, or while the CPU was saturated. excessLatency is the most by which one of
-	// those took longer, and so by which deadline may be too late.
-	promptPeers   map[genesis.Participant]bool
-	excessLatency time.Duration
+	// promptPeers have given a sample within SlowCallAge, or while the CPU was saturated.
+	promptPeers map[genesis.Participant]bool
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
 	// hasPrecededClosing says that the node has been current since a time at which it and all its samples had time left.
@@ -42,20 +38,12 @@ type roundClock struct {
 	needsSamples bool
 	// query asks all full nodes for samples. It starts at most once per round.
 	query *query
-	// check is the query of CheckDeadline, which is cancelled at checkEnd.
-	check    *query
-	checkEnd time.Duration
 	// nextSample is when the next neighbour is asked.
 	nextSample time.Duration
 }
 
-type sample struct{ sentAt, remaining time.Duration }
-
-func (s sample) isRecent(now, maxAge time.Duration) bool { return now-s.sentAt < maxAge }
-
 func (m *Machine) resetClock() {
 	m.clock.query.Cancel()
-	m.clock.check.Cancel()
 	// Otherwise a node that reaches no quorum would pass the interruption on to every later round.
 	m.freshness.wasInterrupted = m.freshness.wasInterrupted && !m.clock.hasPrecededClosing
 	m.clock = roundClock{
@@ -74,15 +62,6 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 		// A node that has not been current with time left in the previous round may have learned of its closing late.
 		m.freshness.wasInterrupted = m.freshness.wasInterrupted || needsSamples
 		c.needsSamples = c.needsSamples || m.freshness.wasInterrupted && m.round.number > 1
-	}
-}
-
-// CheckDeadline asks a quorum for samples, and the node is not current meanwhile. Unlike the query for needsSamples it ends
-// after FallbackTimeout, so that a node that reaches no quorum keeps its round.
-func (m *Machine) CheckDeadline(now time.Duration) {
-	m.advance(now)
-	if c := &m.clock; m.round.number > m.head.CertifiedRound && c.role.IsMember && c.check == nil && !c.needsSamples && !m.queries.IsCPUSaturated {
-		c.check, c.checkEnd = m.startClockQuery(), m.now+min(m.timing.FallbackTimeout, m.getSchedule().Period/8)
 	}
 }
 
@@ -138,21 +117,6 @@ func (m *Machine) GetDeadline() machine.Deadline {
 	return m.clock.deadline
 }
 
-// IsBeforeDeadline reports whether the own deadline and a recent sample confirm that the network's deadline is more than
-// margin away. It assumes that the node has sampled one honest neighbour in this round.
-func (m *Machine) IsBeforeDeadline(now, margin time.Duration) bool {
-	c := &m.clock
-	isConfirmed := slices.ContainsFunc(c.recentSamples, func(s sample) bool {
-		return s.isRecent(now, m.timing.MaxSampleAge) && now+margin < s.sentAt+s.remaining
-	})
-	isQueryDue := c.query == nil && m.needsClockQuery()
-	// The earliest sample replaces a query that a saturated CPU defers.
-	if margin += c.excessLatency; c.query == nil && m.queries.IsCPUSaturated && c.earliestBound.IsDue(now+margin) {
-		return false
-	}
-	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue && !m.IsResumingDeadline()
-}
-
 // buildTimedProgress returns the progress for a reply. Only there can the receiver bound the age of the time left.
 func (m *Machine) buildTimedProgress() *nodepb.Progress {
 	progress := m.buildProgress()
@@ -172,12 +136,10 @@ func (m *Machine) recordSample(reply *Input, sentAt time.Duration) {
 		return
 	}
 	remaining := min(time.Duration(*progress.DeadlineMilliseconds)*time.Millisecond, m.head.Config.Settings.Period())
-	c.recentSamples = append(slices.DeleteFunc(c.recentSamples, func(s sample) bool { return !s.isRecent(m.now, m.timing.MaxSampleAge) }), sample{sentAt, remaining})
 	c.hasNewSample = c.hasNewSample || !c.upperBounds[creator].IsDue(m.now+remaining)
 	c.upperBounds[creator].Arm(m.now + remaining)
 	c.earliestBound.Arm(m.now + remaining)
 	if reply.isPromptSample = m.now-sentAt < m.timing.SlowCallAge || m.queries.IsCPUSaturated && m.now-sentAt < m.timing.CallTimeout; reply.isPromptSample {
-		c.excessLatency = max(c.excessLatency, m.now-sentAt-m.timing.SlowCallAge)
 		c.promptPeers[reply.Peer] = true
 	}
 }
@@ -214,9 +176,6 @@ func (m *Machine) updateClock() {
 		c.query.Cancel()
 	} else if c.query == nil && m.round.number > m.head.CertifiedRound && !isStarting && m.needsClockQuery() {
 		c.query = m.startClockQuery()
-	}
-	if isOver || m.now >= c.checkEnd {
-		c.check.Cancel()
 	}
 	if state := m.GetState(); state != StateCurrent && state != StateFollowing {
 		m.freshness.wasInterrupted, c.hasPrecededClosing = true, false
@@ -257,12 +216,6 @@ func (m *Machine) sampleNeighbors(count int) {
 			}
 		}), m.now
 	}
-}
-
-// RequestSamples asks as many neighbours at once as a light node has, for IsBeforeDeadline.
-func (m *Machine) RequestSamples(now time.Duration) {
-	m.advance(now)
-	m.sampleNeighbors(uplinkCount)
 }
 
 func encodeProgressRequest() []byte { return encodeCertificateRequest(nil, 0) }

@@ -108,33 +108,6 @@ func TestSamplesOfAnotherRoundMoveNothing(t *testing.T) {
 	}
 }
 
-func TestUpdateIsConfirmedOnlyWithARecentSampleAndNoOpenQuery(t *testing.T) {
-	for name, test := range map[string]struct {
-		prepare  func(c *cluster, light *testNode)
-		margin   time.Duration
-		expected bool
-	}{
-		"connected":             {func(*cluster, *testNode) {}, time.Second, true},
-		"within the margin":     {func(*cluster, *testNode) {}, networkDeadline - 3*time.Second, false},
-		"the own deadline only": {func(c *cluster, light *testNode) { light.SetDeadline(c.Now(), 6*time.Second, false) }, time.Second, false},
-		"cut off":               {func(_ *cluster, light *testNode) { light.side = 1 }, time.Second, false},
-		"a minority contradicts": {func(c *cluster, light *testNode) {
-			c.splitAt(3)
-			light.side = 0
-			c.nodes[0].MarkDeadlinePassed()
-		}, time.Second, false},
-	} {
-		c, light := newClockCluster(t)
-		c.setDeadlines(networkDeadline)
-		light.SetDeadline(c.Now(), networkDeadline, false)
-		c.runFor(time.Second)
-		test.prepare(c, light)
-		if c.runFor(timing.Defaults.MaxSampleAge + 2*timing.Defaults.PollInterval); light.IsBeforeDeadline(c.Now(), test.margin) != test.expected {
-			t.Errorf("%s: IsBeforeDeadline(%v, %v) = %v", name, c.Now(), test.margin, !test.expected)
-		}
-	}
-}
-
 func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
 	c := newCluster(t, 40)
 	c.certifyRound(c.nodes, missing)

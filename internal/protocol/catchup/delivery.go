@@ -18,7 +18,6 @@ type delivery struct {
 	header       *certificate.Header
 	readBackTime machine.Deadline
 	readBack     *query
-	spreadCheck  spreadCheck
 }
 
 // DeliverHeader sends the durable own header of the open round to the neighbours. In case all of them are faulty, it
@@ -32,12 +31,6 @@ func (m *Machine) DeliverHeader(now time.Duration, header certificate.Header, ti
 	m.round.readBackTime = machine.At(now + min(m.getSchedule().HeaderReadBack(), timeToDeadline/4))
 }
 
-// HasTimeForReadBack reports whether the own header is timely even if all nodes to which DeliverHeader has sent it are faulty,
-// or whether they cannot all be.
-func (m *Machine) HasTimeForReadBack(now time.Duration) bool {
-	return m.round.header == nil || len(m.neighborhood.sources) > m.role.Config.FaultBound() || m.IsBeforeDeadline(now, m.getSchedule().ReadBackMargin())
-}
-
 func (m *Machine) isRoundDecided() bool { return m.head.GetDecidedRound() >= m.round.number }
 
 func (m *Machine) sendOwnHeader(peer genesis.Participant) {
@@ -47,7 +40,7 @@ func (m *Machine) sendOwnHeader(peer genesis.Participant) {
 }
 
 func (m *Machine) readBackHeader() {
-	if m.collectReceipts(); !m.round.readBackTime.Expire(m.now) || m.isRoundDecided() {
+	if !m.round.readBackTime.Expire(m.now) || m.isRoundDecided() {
 		return
 	}
 	request := encodeHeaderSubmission(*m.round.header)

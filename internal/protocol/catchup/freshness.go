@@ -257,7 +257,7 @@ func (m *Machine) IsCurrent(finalizedRound uint64) bool {
 // isDeadlineUnconfirmed reports whether the node, after an interruption, still asks for the deadline of its round.
 // A query that started later does not count, because one false sample can cause it.
 func (m *Machine) isDeadlineUnconfirmed() bool {
-	return m.clock.check.IsActive() || m.IsResumingDeadline() || m.clock.query.IsActive() && m.freshness.wasInterrupted
+	return m.IsResumingDeadline() || m.clock.query.IsActive() && m.freshness.wasInterrupted
 }
 
 // GetExpiryTime returns the time after which a Machine that has had no input is no longer current.

@@ -41,8 +41,6 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"no query after a start", "clock.go", " || c.needsSamples &&", " || false &&"},
 		{"no query after an earlier sample", "clock.go", "return isContradicted ||", "return isContradicted && false ||"},
 		{"repeated queries", "clock.go", "else if c.query == nil &&", "else if !c.query.IsActive() &&"},
-		{"old sample confirms", "clock.go", "return s.isRecent(now, m.timing.MaxSampleAge) && ", "return "},
-		{"confirmation during a query", "clock.go", " && !c.query.IsActive() && !isQueryDue", " && !isQueryDue"},
 		{"current with a late deadline", "freshness.go", " && !m.isDeadlineUnconfirmed()", ""},
 		{"a false sample ends freshness", "freshness.go", " && m.freshness.wasInterrupted", ""},
 		{"frozen uplinks are trusted", "certificates.go", "case !m.role.IsFull && m.now-", "case false && m.now-"},

@@ -16,25 +16,13 @@ func (c *cluster) runSaturated(duration time.Duration) {
 	})
 }
 
-func TestSaturatedNodeDefersTheClockQueryAndConfirmsByTheEarliestSample(t *testing.T) {
+func TestSaturatedNodeDefersTheClockQuery(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.runSaturated(6 * time.Second)
 	c.setDeadlines(networkDeadline)
 	light.SetDeadline(c.Now(), lateDeadline, false)
 	if c.runSaturated(6 * time.Second); light.clock.query != nil {
 		t.Error("the saturated node asks a quorum for the deadline")
-	}
-	if !light.IsBeforeDeadline(c.Now(), time.Second) {
-		t.Error("the node confirms no update although every sample leaves time")
-	}
-	// Only the other two uplinks have recent samples when the node is asked.
-	c.nodes[0].SetDeadline(c.Now(), c.Now()+10*time.Second, false)
-	c.runSaturated(4200 * time.Millisecond)
-	c.nodes[0].side = 1
-	for range 6 {
-		if c.runSaturated(900 * time.Millisecond); light.IsBeforeDeadline(c.Now(), 10*time.Second) {
-			t.Errorf("at %v the node confirms an update against its earliest sample", c.Now())
-		}
 	}
 	if c.runFor(10 * time.Second); light.GetDeadline() != machine.At(networkDeadline) {
 		t.Errorf("after the saturation the deadline is %v, expected %v", light.GetDeadline(), networkDeadline)

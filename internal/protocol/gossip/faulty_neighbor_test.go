@@ -104,7 +104,7 @@ func TestHeaderSpreadsWithinTheMarginOfAConfirmation(t *testing.T) {
 					}
 					return message
 				}
-				margin := n.nodes[0].timing.ConfirmationMargin()
+				margin := n.nodes[0].timing.LastHeaderWindow()
 				n.RunFor(testDeadline - margin - 200*time.Millisecond - n.Now())
 				for honest := 1; honest < honestCount; honest++ {
 					n.apply(honest, func(node *testNode) { node.setUpstream(0, node.peersByCreator[count-1], true) })
@@ -168,7 +168,7 @@ func TestHeaderIsRepairedAtItsThirdHopWithinTheMarginOfAConfirmation(t *testing.
 	for honest := 2; honest < honestCount; honest++ {
 		n.apply(honest, func(node *testNode) { node.RemovePeer(n.Now(), 0) })
 	}
-	n.RunFor(testDeadline - n.nodes[0].timing.ConfirmationMargin() - 200*time.Millisecond - n.Now())
+	n.RunFor(testDeadline - n.nodes[0].timing.LastHeaderWindow() - 200*time.Millisecond - n.Now())
 	for honest := 3; honest < honestCount; honest++ {
 		n.apply(honest, func(node *testNode) { node.setUpstream(0, node.peersByCreator[nodeCount-1], true) })
 	}

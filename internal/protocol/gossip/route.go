@@ -141,10 +141,10 @@ func (r *Round) updateRepairTimeout() {
 	r.repairTimeout = base + extension
 }
 
-// isNearDeadline reports whether a header that was confirmed to its lab may have only the margin of that confirmation left
+// isNearDeadline reports whether a header that was published as advised may have only its margin left
 // to spread. Faulty neighbours can cause duplicates and false claims, so neither may then prolong a repair.
 func (r *Round) isNearDeadline() bool {
-	return r.core.IsDeadlineWithin(r.now, r.timing.ConfirmationMargin()+r.timing.PollInterval)
+	return r.core.IsDeadlineWithin(r.now, r.timing.LastHeaderWindow()+r.timing.PollInterval)
 }
 
 // duplicatesPerStep is the median duplicateScore that adds one timing.Schedule.RepairTimeout.

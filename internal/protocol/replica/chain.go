@@ -25,7 +25,7 @@ func (r *Replica) followChain() {
 	r.handleNewDecisions()
 	if head.CertifiedRound != previous.CertifiedRound {
 		r.closing.certifiedAt = r.now
-		r.checkLateness()
+		r.closing.mayBeLate = r.closing.mayBeLate || r.hasJustResumed()
 	}
 	r.catchUp.SetHead(r.now, head)
 	r.signer.Follow(r.now, head, r.catchUp.GetState())

@@ -30,7 +30,6 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	if round != nil && round.transfer != nil {
 		status.UploadProblem = round.transfer.DescribeUploadProblem()
 	}
-	snapshot.ConfirmedRound = r.getConfirmedRound()
 	if round != nil && round.state == stateOpen {
 		status.TimeToDeadline = round.Config.Settings.Period()
 		snapshot.deadline = round.deadline

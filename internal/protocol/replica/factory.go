@@ -36,7 +36,6 @@ type CatchUp interface {
 	OpenRound(now time.Duration)
 	CloseRound(now time.Duration)
 	SetDeadline(now, at time.Duration, needsSamples bool)
-	CheckDeadline(now time.Duration)
 	ResumeDeadline(now, at time.Duration)
 	IsResumingDeadline() bool
 	MarkDeadlinePassed()
@@ -46,8 +45,6 @@ type CatchUp interface {
 	ExpectChange(now time.Duration)
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
-	HasTimeForReadBack(now time.Duration) bool
-	RequestSamples(now time.Duration)
 	Confirm(now time.Duration)
 
 	AddPeer(now time.Duration, peer genesis.Participant, purpose machine.Purpose)
@@ -65,9 +62,6 @@ type CatchUp interface {
 	GetConflict() *catchup.Conflict
 	GetCertifiedRound(peer genesis.Participant) (uint64, bool)
 	GetDeadline() machine.Deadline
-	IsBeforeDeadline(now, margin time.Duration) bool
-	IsBeforeEveryDeadline(now, margin time.Duration) bool
-	CheckHeaderSpread(now, spreadDelay time.Duration) bool
 	GetLag() time.Duration
 	GetPeakLag() time.Duration
 }

@@ -78,7 +78,6 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	r.signer.HandleRoundOutput(r.now, ready.Ready)
 	r.catchUp.AddRoundHeaders(r.now, ready.Headers)
 	r.relayHeaders(ready.DelayedHeaders)
-	r.trackOwnHeader(ready)
 	r.aggregation.AddNotes(r.now, round.Round, ready.Notes)
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })

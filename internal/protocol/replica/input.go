@@ -82,7 +82,7 @@ func (r Reader) readInput(
 
 // Receive takes a neighbour's message.
 func (r *Replica) Receive(now time.Duration, input Input) {
-	r.recordInput(now, input.Peer)
+	r.recordInput(now)
 	if err := r.routeMessage(input); err != nil {
 		r.logger.Warn("invalid message", "peer", input.Peer, "channel", input.Channel, "error", err)
 		r.ready.Disconnect(input.Peer, err)
@@ -113,7 +113,7 @@ func (r *Replica) routeMessage(input Input) error {
 
 // ServeCall answers a call of any roster member.
 func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
-	r.recordInput(now, input.Peer)
+	r.recordInput(now)
 	r.followChain()
 	if input.Channel == machine.ChannelSigner {
 		return r.signer.ServeCall(now, input.Peer, input.data)
@@ -124,7 +124,7 @@ func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
 // HandleReply takes the outcome of one of Ready.Calls: reply, or the error of the call or of Reader.ReadReply.
 func (r *Replica) HandleReply(now time.Duration, call machine.Call, reply Input, err error) {
 	if r.now = now; err == nil {
-		r.recordInput(now, call.Peer)
+		r.recordInput(now)
 	}
 	r.followChain()
 	if call.Channel == machine.ChannelSigner {

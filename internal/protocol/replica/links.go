@@ -61,7 +61,6 @@ func (r *Replica) HandleNeighbor(now time.Duration, peer genesis.Participant, pu
 
 func (r *Replica) addNeighbor(added *neighbor) {
 	r.links.neighbors = append(r.links.neighbors, added)
-	r.partition.recordActivity(r.now, added.id)
 	if round := r.round; round != nil && round.gossip != nil && added.purpose == machine.PurposeGossip {
 		round.gossip.AddPeer(r.now, added.id)
 	}
@@ -75,9 +74,6 @@ func (r *Replica) removeNeighbor(removed *neighbor) {
 		return
 	}
 	r.links.neighbors = slices.DeleteFunc(r.links.neighbors, func(other *neighbor) bool { return other == removed })
-	if r.round != nil && r.round.Config.IsFull(removed.id) {
-		r.round.hasLostFullNeighbor = true
-	}
 	for _, round := range [...]*round{r.round, r.draining} {
 		if round != nil && round.gossip != nil && removed.purpose == machine.PurposeGossip {
 			round.gossip.RemovePeer(r.now, removed.id)

@@ -25,7 +25,6 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"opening a round waits", "readiness.go", " || r.canOpenRound()", ""},
 		{"the training time counts from the own download", "timer.go", "c.certifiedAt+schedule", "now+schedule"},
 		{"current while catching up", "describe.go", " && status.Phase != PhaseCatchingUp && r.catchUp", " && r.catchUp"},
-		{"missing update is confirmed", "publish.go", "decision.Table[self].Kind == certificate.Missing", "decision.Table[self].Kind == certificate.Missing && false"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
 		m.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")

@@ -68,7 +68,6 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 }
 
 // Publish signs the header of the own payload that key opens, which must be durable, and starts to deliver both.
-// GetPublicationOutcome says whether it is timely.
 func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, claims certificate.Claims) (certificate.Header, error) {
 	if err := r.CheckPublication(now, number); err != nil {
 		return certificate.Header{}, err
@@ -83,33 +82,8 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	r.logger.Info("update published", "round", number, "payload_hash", key.PayloadHash.Short())
 	r.emit(Event{Kind: EventPublish, Round: number, Header: &header})
 	r.releaseHeader(header)
-	if r.round.consensus != nil {
-		r.round.headerOutput = headerAwaitsGossip
-	}
 	r.ReleasePayload(now, number, key)
-	// A later Ready confirms the header, because now precedes the sync of the WAL.
-	if !r.catchUp.IsBeforeDeadline(now, r.timing.GetSchedule(r.round.Config).ConfirmationMargin()) {
-		r.catchUp.RequestSamples(now)
-	}
 	return header, nil
-}
-
-// GetPublicationOutcome returns the answer to the trainer whose update of round number is signed: nil if the update is
-// timely, or will be if the node stays connected, and ErrLate if the certified table lacks it. isKnown is false until
-// either holds.
-func (r *Replica) GetPublicationOutcome(number uint64) (isKnown bool, err error) {
-	if number > r.head.GetDecidedRound() {
-		return r.getConfirmedRound() == number, nil
-	}
-	decision, err := r.storage.GetDecision(number)
-	if err != nil {
-		return true, fmt.Errorf("read the decision of round %d: %w", number, err)
-	}
-	self, isMember := r.storage.GetConfig(number).FindParticipant(r.options.Key.Public())
-	if !isMember || decision.Table[self].Kind == certificate.Missing {
-		return true, NewLateError(number)
-	}
-	return true, nil
 }
 
 // ReleasePayload distributes a durable own payload, if the payloads of round number are open.

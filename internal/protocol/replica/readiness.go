@@ -41,7 +41,7 @@ func (r *Replica) GetNextTick() time.Duration {
 func (r *Replica) hasOwnWork() bool {
 	return r.isBehindStorage(r.storage.GetHead()) || r.chooseRoster() != r.roster.Config ||
 		r.isRoundFinished() || r.mustDropRounds() || r.canOpenRound() || r.canRaisePermission() ||
-		r.unsavedSigner != nil && r.diskFailure == nil || r.round != nil && r.round.headerOutput == headerReturned
+		r.unsavedSigner != nil && r.diskFailure == nil
 }
 
 func (r *Replica) isRoundFinished() bool {

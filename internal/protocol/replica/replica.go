@@ -107,7 +107,6 @@ type Replica struct {
 	publishedRound uint64
 	// lastInputAt is when a peer's last message, call or reply arrived.
 	lastInputAt machine.Deadline
-	partition   partitionDetector
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links
@@ -181,7 +180,6 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	if r.round != nil && r.round.consensus != nil {
 		r.round.consensus.ExpectTick(now, r.nextMaintenance)
 	}
-	r.confirmHeader()
 	r.releaseNeighborRequests()
 
 	messages := r.returned.Messages

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 var signedEvent = []machine.Message{{Peer: 1, Channel: machine.ChannelGossip, Data: []byte("a signed event")}}
@@ -162,21 +160,5 @@ func TestFlushSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	f.dispersalOutput.FlushVerdicts = true
 	if f.expect(); f.round.consensus.CountEndorsedPieces(0) != 1 {
 		t.Fatal("the verdict has not left")
-	}
-}
-
-func TestOutcomeOfAnUnconfirmedUpdateFollowsTheTable(t *testing.T) {
-	for kind, expected := range map[certificate.Kind]error{certificate.Missing: ErrLate, certificate.Rejected: nil} {
-		f := newFixture(t)
-		if isKnown, _ := f.GetPublicationOutcome(1); isKnown {
-			t.Fatal("the outcome is known without a sample or a table")
-		}
-		table := make(certificate.Table, 5)
-		table[0].Kind = kind
-		f.gossipOutput.Decision = new(f.round.NewDecision(table, "", signing.Hash{}))
-		f.expect("transfer.MarkDecided", "event deadline 1", "event decision 1")
-		if isKnown, err := f.GetPublicationOutcome(1); !isKnown || !errors.Is(err, expected) {
-			t.Errorf("the outcome of %v is %v, %v, expected %v", kind, isKnown, err, expected)
-		}
 	}
 }

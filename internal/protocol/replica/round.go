@@ -48,15 +48,8 @@ type round struct {
 	state roundState
 	// deadline is unset until the timer of round 1 starts.
 	deadline machine.Deadline
-	// hasLostFullNeighbor says that a link to a full node has closed in this round.
-	hasLostFullNeighbor bool
 	// resumedAt is when the node last began to receive after it may have missed the closing.
-	resumedAt    machine.Deadline
-	headerOutput headerOutput
-	// isHeaderConfirmed says that isOwnHeaderTimely has held.
-	isHeaderConfirmed bool
-	// awaitsTable says that only the certified table can confirm the own header.
-	awaitsTable bool
+	resumedAt machine.Deadline
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission

@@ -115,7 +115,6 @@ func (r *Replica) raisePermission(permission signer.Permission) {
 // releaseHeader takes a durable own header to the DAG: in an own event, or else through the neighbours.
 func (r *Replica) releaseHeader(header certificate.Header) {
 	round := r.round
-	round.headerOutput = headerQueued
 	if round.consensus != nil {
 		r.logIgnoredInput("own header", round.consensus.AddHeader(r.now, header))
 	}

@@ -38,7 +38,7 @@ type Status struct {
 	// ModelHash is the hash of that model.
 	FinalizedRound uint64
 	ModelHash      signing.Hash
-	// TimeToDeadline is 0 once the deadline has passed. Until the timer of
+	// TimeToDeadline is an upper bound, which only falls while Round is open. Until the timer of
 	// round 1 starts it is the round period.
 	TimeToDeadline time.Duration
 	// PublishLead is how long before the deadline the trainer should have sent its update.
@@ -69,8 +69,6 @@ type Snapshot struct {
 	HasModel bool
 	// IsAboutToSign is true while only catch-up or the signer's registration keeps the node from signing.
 	IsAboutToSign bool
-	// ConfirmedRound is the open round if its own header is confirmed, and otherwise 0. See GetPublicationOutcome.
-	ConfirmedRound uint64
 	// ConfirmationTime is the time of the last call of Confirm that has succeeded.
 	ConfirmationTime machine.Deadline
 	BlobAdmission    BlobAdmission

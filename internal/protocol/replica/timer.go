@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
@@ -15,8 +14,6 @@ type closing struct {
 	at, certifiedAt time.Duration
 	// mayBeLate says that the node may have learned of either much later than the others.
 	mayBeLate bool
-	// isQueryOptional says that mayBeLate is due only to silent neighbours, which may instead be faulty.
-	isQueryOptional bool
 }
 
 // getDeadline returns the initial deadline of a round that opens at now. needsSamples says that it may be late.
@@ -25,7 +22,7 @@ func (c closing) getDeadline(now time.Duration, round uint64, schedule timing.Sc
 	if c.round+1 != round {
 		return now + schedule.Period, true
 	}
-	return max(c.at+schedule.Period, c.certifiedAt+schedule.MinTrainingTime()), c.mayBeLate && !c.isQueryOptional
+	return max(c.at+schedule.Period, c.certifiedAt+schedule.MinTrainingTime()), c.mayBeLate
 }
 
 // startTimer gives the round that has just opened its initial deadline, which is an upper bound of the network's.
@@ -34,9 +31,6 @@ func (r *Replica) startTimer() {
 	if number := r.round.Round; number > 1 {
 		at, needsSamples := r.closing.getDeadline(r.now, number, r.timing.GetSchedule(r.round.Config))
 		r.catchUp.SetDeadline(r.now, at, needsSamples && r.round.Config.AcceptsUpdates())
-		if !needsSamples && r.closing.isQueryOptional && r.round.Config.AcceptsUpdates() {
-			r.catchUp.CheckDeadline(r.now)
-		}
 	}
 	r.resumeTimer()
 	// The round may have closed before it opened here, also early if an earlier process has published.
@@ -47,12 +41,11 @@ func (r *Replica) startTimer() {
 
 // recordInput takes the time of a peer's input. A connected node is never idle, because it samples its neighbours,
 // also if one sample goes to a silent one.
-func (r *Replica) recordInput(now time.Duration, peer genesis.Participant) {
+func (r *Replica) recordInput(now time.Duration) {
 	if r.round != nil && r.lastInputAt.IsDue(now-r.timing.IdleTimeout-r.timing.MaintenanceInterval) {
 		r.round.resumedAt = machine.At(now)
 	}
 	r.now, r.lastInputAt = now, machine.At(now)
-	r.detectPartition(peer)
 }
 
 // hasJustResumed reports whether the node may still be receiving what it has missed in the open round.
@@ -73,8 +66,7 @@ func (r *Replica) followDeadline() {
 // observeClosing takes a quorum's signatures that the open round is closed.
 func (r *Replica) observeClosing() {
 	if r.enterState(stateDeadline); !r.isClosed() {
-		r.closing = closing{round: r.round.Round, at: r.now, mayBeLate: r.round.state == stateDecided}
-		r.checkLateness()
+		r.closing = closing{round: r.round.Round, at: r.now, mayBeLate: r.round.state == stateDecided || r.hasJustResumed()}
 		r.emit(Event{Kind: EventClosing, Round: r.round.Round})
 	}
 }

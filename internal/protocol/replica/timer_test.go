@@ -48,26 +48,17 @@ func (f *fixture) certifyRound(round uint64) {
 
 // The signers of the model certificate open round 2 with it, and close that round half a period later. The node gets the
 // model 30 s after them, and hears only from faulty nodes and from others that are as late.
-func TestLateModelConfirmsNoUpdateAfterTheDeadlineOfItsSigners(t *testing.T) {
-	for publishLead, expected := range map[time.Duration]bool{10 * time.Second: true, time.Second: false, -10 * time.Second: false} {
-		f := newConnectedFixture(t)
-		period := f.Config.Settings.Period()
-		f.runUntil(period, period)
-		signersDeadline, lateDeadline := f.now+period/2, f.now+period/2+30*time.Second
-		f.certifyRound(1)
-		f.runUntil(f.now+30*time.Second, lateDeadline)
-		f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
-		f.runUntil(signersDeadline-publishLead, lateDeadline)
-		f.ownHeader = new(f.signHeader(0))
-		feedbackTime := f.now + f.timing.GetSchedule(f.Config).HeaderFeedback()
-		f.runUntil(feedbackTime, lateDeadline)
-		if isKnown, _ := f.GetPublicationOutcome(2); isKnown {
-			t.Errorf("%v before the signers' deadline the outcome is known before HeaderFeedback has passed", publishLead)
-		}
-		f.run() // The first step of 100 ms that is not before feedbackTime.
-		if isKnown, err := f.GetPublicationOutcome(2); isKnown != expected || err != nil {
-			t.Errorf("%v before the signers' deadline the outcome is %v, %v, expected %v", publishLead, isKnown, err, expected)
-		}
+func TestLateModelDoesNotPostponeTheDeadline(t *testing.T) {
+	f := newConnectedFixture(t)
+	period := f.Config.Settings.Period()
+	f.runUntil(period, period)
+	signersDeadline, lateDeadline := f.now+period/2, f.now+period/2+30*time.Second
+	f.certifyRound(1)
+	f.runUntil(f.now+30*time.Second, lateDeadline)
+	f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
+	f.runUntil(f.now+time.Second, lateDeadline)
+	if deadline := f.now + f.TakeSnapshot().GetStatus(f.now).TimeToDeadline; deadline != signersDeadline {
+		t.Errorf("the deadline is %v, expected %v", deadline, signersDeadline)
 	}
 }
 

@@ -18,12 +18,6 @@ func (s Schedule) UplinkRotation() time.Duration {
 	return max(min(s.Period/4, 30*time.Second), s.IdleTimeout)
 }
 
-// ReadBackMargin is the time before the deadline from which a read-back may be too late: 3.07 s. It starts after a quarter of that,
-// and its request arrives after 3.5 round trips on a new connection.
-func (s Schedule) ReadBackMargin() time.Duration {
-	return min((s.MaxRoundTrip*7/2+s.HeaderSpread())*4/3, s.HeaderSpread()+s.PublishMargin())
-}
-
 // HeaderReadBack is the time that a header gets to spread before its lab reads it back: 2 s.
 func (s Schedule) HeaderReadBack() time.Duration { return min(s.Period/16, s.IdleTimeout) }
 

@@ -40,7 +40,7 @@ type Parameters struct {
 	// MaxExtraCallLifetime bounds the doubling of the time for which unanswered repeated requests block further ones.
 	MaxExtraCallLifetime time.Duration
 
-	// MaxSampleAge is how long a peer's answer about its deadline can confirm that an update is timely.
+	// MaxSampleAge is how long a peer's answer about its progress counts as recent.
 	MaxSampleAge time.Duration
 	// KeyCheckTimeout bounds a starting node's search for another process with its key.
 	KeyCheckTimeout time.Duration

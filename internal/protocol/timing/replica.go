@@ -12,5 +12,8 @@ const (
 // MinTrainingTime is the least time from a model certificate to the next round's deadline: 60 s.
 func (s Schedule) MinTrainingTime() time.Duration { return s.Period / 2 }
 
-// ConfirmationMargin is the time before its deadline from which a node confirms an update only by the certified table: 2.95 s.
-func (s Schedule) ConfirmationMargin() time.Duration { return s.HeaderSpread() + s.ClockTolerance() }
+// MaxHeaderDelay is the time for which a submitted header waits for an own event before the neighbours get it: 283 ms.
+func (s Schedule) MaxHeaderDelay() time.Duration { return s.Dissemination() / 3 }
+
+// LastHeaderWindow is the time before the deadline in which a header has no time to spare for a slow repair: 2.95 s.
+func (s Schedule) LastHeaderWindow() time.Duration { return s.HeaderSpread() + s.ClockTolerance() }

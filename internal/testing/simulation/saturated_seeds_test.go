@@ -9,12 +9,12 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-// checkSaturatedSeed runs the scenario of TestConfirmedUpdatesAreTimelyOnSaturatedCPUs with another seed and cpu_speed.
+// checkSaturatedSeed runs the scenario of TestAdvisedUpdatesAreAcceptedOnSaturatedCPUs with another seed and cpu_speed.
 func checkSaturatedSeed(t *testing.T, seed uint64, cpuSpeed float64, trace io.Writer) error {
-	text := fmt.Sprintf("seed = %d\nlabs = 44\nfull_nodes = 19\nrounds = %d\n[genesis]\nround_period = %q\n", seed, confirmationRoundCount, confirmationPeriod) +
+	text := fmt.Sprintf("seed = %d\nlabs = 44\nfull_nodes = 19\nrounds = %d\n[genesis]\nround_period = %q\n", seed, publishRoundCount, publishPeriod) +
 		"[model]\nparameters = 100000\ntrainer = 'synthetic'\n[[publish]]\nskip = true\n[[link]]\nround_trip = '100ms'\n[[host]]\n" +
 		fmt.Sprintf("cpu_speed = %g\n", cpuSpeed)
-	return checkConfirmations(t.Context(), text, new(answerCounts), trace)
+	return checkPublishes(t.Context(), text, new(publishCounts), trace)
 }
 
 // The audit ends after the grace period in one round of each seed. See journal/bugs/bug-slow-audit-empties-a-round.md.

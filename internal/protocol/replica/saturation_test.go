@@ -30,49 +30,6 @@ func (f *fixture) runSaturatedUntil(end, peerDeadline time.Duration) {
 	}
 }
 
-// isConfirmed reports whether the API would answer 202 in round 2, and checks that the simulator would do the same.
-func (f *fixture) isConfirmed() bool {
-	f.t.Helper()
-	isKnown, err := f.GetPublicationOutcome(2)
-	if confirmedRound := f.TakeSnapshot().ConfirmedRound; err != nil || isKnown != (confirmedRound == 2) {
-		f.t.Fatalf("GetPublicationOutcome(2) = %t, %v, but ConfirmedRound is %d", isKnown, err, confirmedRound)
-	}
-	return isKnown
-}
-
-// After a late model another honest node may have an earlier deadline, so the time alone confirms nothing.
-func TestOutcomeAndSnapshotWaitForTheSameEvidence(t *testing.T) {
-	f, deadline := openSecondRound(t, 100*time.Second)
-	f.runUntil(deadline-10*time.Second, deadline)
-	f.ownHeader = new(f.signHeader(0))
-	if f.run(); f.isConfirmed() {
-		t.Error("the update is confirmed before its header can have spread")
-	}
-	if f.runUntil(deadline-5*time.Second, deadline); !f.isConfirmed() {
-		t.Error("the update is not confirmed 5 s after its header")
-	}
-}
-
-func TestSaturatedNodeConfirmsAnUpdateOnlyWithALargerMargin(t *testing.T) {
-	for name, test := range map[string]struct {
-		modelDelay, publishLead, holdTime time.Duration
-		expected                          bool
-	}{
-		"early update":                           {2 * time.Second, 30 * time.Second, 0, true},
-		"update near the deadline":               {2 * time.Second, 5 * time.Second, 4 * time.Second, false},
-		"late model, deadline events in transit": {100 * time.Second, 30 * time.Second, 5 * time.Second, false},
-		"late model, deadline events delivered":  {100 * time.Second, 30 * time.Second, 22 * time.Second, true},
-	} {
-		f, deadline := openSecondRound(t, test.modelDelay)
-		f.runSaturatedUntil(deadline-test.publishLead, deadline)
-		f.ownHeader = new(f.signHeader(0))
-		f.run()
-		if f.runSaturatedUntil(f.now+test.holdTime, deadline); f.isConfirmed() != test.expected {
-			t.Errorf("%s: isConfirmed is %t, expected %t", name, !test.expected, test.expected)
-		}
-	}
-}
-
 // Gossip observes a lag only when it receives messages, which saturated neighbours may not send for seconds.
 func TestLagOfARoundWithoutGossipFollowsTheMaintenanceTimer(t *testing.T) {
 	f, deadline := openSecondRound(t, 2*time.Second)
