@@ -352,6 +352,7 @@ components:
         phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed, replaced]}
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
+        seconds_since_confirmation: {type: number, minimum: 0, description: "Since another full node confirmed that it has no further certificate, or since the start. About 1 on a connected node, until the run ends."}
         seconds_to_deadline: {type: number, minimum: 0, description: An upper bound of the time until the full nodes stop taking headers. It only falls. The round period until round 1's timer starts.}
         seconds_to_publish: {type: number, minimum: 0, description: When the trainer should have sent its update.}
         network_id: {$ref: "#/components/schemas/Hash"}

@@ -150,6 +150,8 @@ func (s *Server) convertStatus(status node.Status) Status {
 		BannedThroughRound: status.BannedThroughRound,
 		UploadProblem:      status.UploadProblem,
 		Conflict:           status.Conflict,
+
+		SecondsSinceConfirmation: status.ConfirmationAge.Seconds(),
 	}
 }
 

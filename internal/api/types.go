@@ -71,6 +71,9 @@ type Status struct {
 	UploadProblem      string               `json:"upload_problem,omitempty"`
 	Conflict           string               `json:"conflict,omitempty"`
 
+	// SecondsSinceConfirmation is node.Status.ConfirmationAge.
+	SecondsSinceConfirmation float64 `json:"seconds_since_confirmation"`
+
 	Membership   node.Membership `json:"membership"`
 	RecentRounds []RecentRound   `json:"recent_rounds"`
 	// WaitingFor lists the full nodes that a stalled round lacks, or else those that the stalled node cannot reach.

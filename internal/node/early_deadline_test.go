@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -30,11 +31,11 @@ func (f earlyFactory) NewCatchUp(now time.Duration, options catchup.Options) rep
 	return earlyCatchUp{f.DefaultFactory.NewCatchUp(now, options), f, options.Store}
 }
 
-func (c earlyCatchUp) SetDeadline(now, at time.Duration, needsSamples bool) {
+func (c earlyCatchUp) SetDeadline(now, at time.Duration, basis roundclock.Basis) {
 	if c.store.GetHead().CertifiedRound == 1 {
 		at -= c.lead
 	}
-	c.CatchUp.SetDeadline(now, at, needsSamples)
+	c.CatchUp.SetDeadline(now, at, basis)
 }
 
 func (c earlyCatchUp) ServeCall(now time.Duration, input *catchup.Input) *nodepb.Reply {

@@ -138,3 +138,23 @@ func TestLostArchiveSegmentIsFetchedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestConfirmationAgeShowsAPartitionWhileTheNodeIsStillCurrent(t *testing.T) {
+	runForBothRoles(t, time.Minute, func(t *testing.T, w *nodetest.Network, lab *nodetest.Lab) {
+		w.RunRound(1)
+		requireAge := func(minAge, maxAge time.Duration) {
+			t.Helper()
+			if status := lab.GetStatus(); !status.IsCurrent || status.ConfirmationAge < minAge || status.ConfirmationAge > maxAge {
+				t.Fatalf("the status is %+v, expected a current one with an age of %v to %v", status, minAge, maxAge)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		requireAge(0, 2*time.Second)
+		heal := w.Partition(lab)
+		time.Sleep(2500 * time.Millisecond)
+		requireAge(2500*time.Millisecond, 4500*time.Millisecond)
+		heal()
+		time.Sleep(10 * time.Second)
+		requireAge(0, 2*time.Second)
+	})
+}

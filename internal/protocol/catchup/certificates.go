@@ -95,9 +95,8 @@ func (m *Machine) needsPoll() bool {
 		return idleTime >= m.timing.PollInterval
 	}
 	// Neighbours that answer may still be cut off from the quorum, or withhold.
-	isOverdue := m.clock.deadline.IsDue(m.now-m.getSchedule().Grace()) || idleTime >= m.getSchedule().CertificateTimeout()
-	isInGrace := m.clock.hasPassed || m.clock.deadline.IsDue(m.now)
-	return isOverdue || isInGrace && m.now-max(m.fetcher.growthTime, m.fetcher.nextPoll) >= timing.GracePollInterval
+	isOverdue := m.clock.GetBounds().Latest.IsDue(m.now-m.getSchedule().Grace()) || idleTime >= m.getSchedule().CertificateTimeout()
+	return isOverdue || m.clock.IsOver(m.now) && m.now-max(m.fetcher.growthTime, m.fetcher.nextPoll) >= timing.GracePollInterval
 }
 
 // pollCertificates calls random full nodes, which needs no link.

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -31,9 +32,9 @@ func newClockCluster(t *testing.T) (c *cluster, light *testNode) {
 func (c *cluster) setDeadlines(firstDeadline time.Duration) {
 	for index, n := range c.nodes[:10] {
 		if index < c.Config.FaultBound() {
-			n.SetDeadline(c.Now(), firstDeadline, false)
+			n.SetDeadline(c.Now(), firstDeadline, roundclock.Observed)
 		} else {
-			n.SetDeadline(c.Now(), networkDeadline, false)
+			n.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
 		}
 	}
 }
@@ -41,17 +42,17 @@ func (c *cluster) setDeadlines(firstDeadline time.Duration) {
 func TestDeadlineFollowsTheSamples(t *testing.T) {
 	for name, test := range map[string]struct {
 		uplinkDeadline, ownDeadline, expected time.Duration
-		needsSamples                          bool
+		basis                                 roundclock.Basis
 	}{
-		"one earlier sample starts the query":       {networkDeadline, lateDeadline, networkDeadline, false},
-		"a start asks although the uplinks agree":   {lateDeadline, lateDeadline, networkDeadline, true},
-		"f nodes without time left move nothing":    {0, networkDeadline, networkDeadline, false},
-		"f nodes without time left cannot overrule": {0, lateDeadline, networkDeadline, false},
-		"later samples never raise the deadline":    {lateDeadline, 50 * time.Second, 50 * time.Second, true},
+		"one earlier sample starts the query":       {networkDeadline, lateDeadline, networkDeadline, roundclock.Observed},
+		"a start asks although the uplinks agree":   {lateDeadline, lateDeadline, networkDeadline, roundclock.Estimated},
+		"f nodes without time left move nothing":    {0, networkDeadline, networkDeadline, roundclock.Observed},
+		"f nodes without time left cannot overrule": {0, lateDeadline, networkDeadline, roundclock.Observed},
+		"later samples never raise the deadline":    {lateDeadline, 50 * time.Second, 50 * time.Second, roundclock.Estimated},
 	} {
 		c, light := newClockCluster(t)
 		c.setDeadlines(test.uplinkDeadline)
-		light.SetDeadline(c.Now(), test.ownDeadline, test.needsSamples)
+		light.SetDeadline(c.Now(), test.ownDeadline, test.basis)
 		if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(test.expected) {
 			t.Errorf("%s: the deadline is %v, expected %v", name, light.GetDeadline(), test.expected)
 		}
@@ -61,7 +62,7 @@ func TestDeadlineFollowsTheSamples(t *testing.T) {
 func TestFalseSamplesCauseOneQueryPerRound(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(0)
-	light.SetDeadline(c.Now(), networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
 	light.callCount = 0
 	const sampleCount = 30
 	for range sampleCount * 20 {
@@ -77,18 +78,18 @@ func TestFalseSamplesCauseOneQueryPerRound(t *testing.T) {
 func TestFalseSampleLeavesANodeCurrentWithoutAQuorum(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(0)
-	light.SetDeadline(c.Now(), networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
 	c.splitAt(3)
 	light.side = 0
-	if c.runFor(5 * time.Second); !light.clock.query.IsActive() || !light.IsCurrent(1) {
-		t.Errorf("the query is active: %v; %s", light.clock.query.IsActive(), light.ExplainState())
+	if c.runFor(5 * time.Second); !light.sampler.query.IsActive() || !light.IsCurrent(1) {
+		t.Errorf("the query is active: %v; %s", light.sampler.query.IsActive(), light.ExplainState())
 	}
 }
 
 func TestPushedTimeMovesNothing(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(networkDeadline)
-	light.SetDeadline(c.Now(), networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
 	for _, n := range c.nodes[:10] {
 		c.connectNodes(light, n)
 		light.Receive(c.Now(), &Input{Peer: n.id, progress: &nodepb.Progress{OpenRound: 2, DeadlineMilliseconds: new(uint32(0))}})
@@ -102,7 +103,7 @@ func TestSamplesOfAnotherRoundMoveNothing(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(networkDeadline)
 	c.certifyRound(c.nodes[10:], missing)
-	light.SetDeadline(c.Now(), lateDeadline, true)
+	light.SetDeadline(c.Now(), lateDeadline, roundclock.Estimated)
 	if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(lateDeadline) {
 		t.Errorf("the deadline of round 3 is %v after samples of round 2, expected %v", light.GetDeadline(), lateDeadline)
 	}
@@ -114,9 +115,9 @@ func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
 	n := c.nodes[0]
 	c.connectNodes(n, c.nodes[1])
 	c.runFor(time.Second)
-	n.SetDeadline(c.Now(), lateDeadline, false)
+	n.SetDeadline(c.Now(), lateDeadline, roundclock.Observed)
 	for _, other := range c.nodes[1:] {
-		other.SetDeadline(c.Now(), networkDeadline, false)
+		other.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
 	}
 	c.splitAt(maxSampleSize + 1)
 	c.RunFor(10 * time.Second)
@@ -142,7 +143,7 @@ func TestLightNodeWithFrozenUplinksPollsForCertificates(t *testing.T) {
 // The node takes the time of its return for that of the closing, so its next deadline is late by the difference.
 func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
 	c, light := newClockCluster(t)
-	light.SetDeadline(c.Now(), c.Now(), false)
+	light.SetDeadline(c.Now(), c.Now(), roundclock.Observed)
 	light.markStale("the test has paused the node")
 	c.runFor(time.Second)
 	c.certifyRound(c.nodes[:10], missing)
@@ -152,7 +153,7 @@ func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
 	_ = light.store.AddModel(certificate.Model{Statement: certificate.ModelStatement{Round: 2}})
 	light.SetHead(c.Now(), light.store.GetHead())
 	light.OpenRound(c.Now())
-	light.SetDeadline(c.Now(), lateDeadline, false)
+	light.SetDeadline(c.Now(), lateDeadline, roundclock.Observed)
 	if ready := light.Ready(); light.IsCurrent(2) || len(ready.Calls) < c.Config.Quorum() {
 		t.Errorf("IsCurrent is %t with %d calls, expected false with a quorum of calls", light.IsCurrent(2), len(ready.Calls))
 	}
@@ -165,13 +166,13 @@ func TestNodeWithoutAQuorumIsCurrentInTheRoundAfterAnInterruption(t *testing.T) 
 		n.side = 1
 	}
 	c.setDeadlines(networkDeadline)
-	light.SetDeadline(c.Now(), networkDeadline, true)
+	light.SetDeadline(c.Now(), networkDeadline, roundclock.Estimated)
 	if c.runFor(5 * time.Second); light.IsCurrent(1) {
 		t.Fatal("the node is current with an unconfirmed deadline")
 	}
 	c.certifyRound(c.nodes, missing)
 	c.setDeadlines(networkDeadline)
-	light.SetDeadline(c.Now(), networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
 	if c.runFor(time.Second); !light.IsCurrent(2) {
 		t.Errorf("the node has seen the round close, and is not current: %s", light.ExplainState())
 	}

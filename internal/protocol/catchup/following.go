@@ -35,11 +35,15 @@ func (m *Machine) updateFollowing() {
 	}
 }
 
-// countNeighborReply counts reply if its sender has the same last certified round, and no further certificate.
+// hasSameHistory reports whether the sender of reply has the same last certified round, and no further certificate.
+func (m *Machine) hasSameHistory(reply *Input) bool {
+	return reply.progress != nil && !reply.isForeign && !m.head.IsBehind(reply.progress) && reply.progress.CertifiedRound == m.head.CertifiedRound
+}
+
 func (m *Machine) countNeighborReply(reply *Input) {
 	m.updateFollowing()
-	f, progress := &m.freshness.following, reply.progress
-	if !f.isActive || progress == nil || reply.isForeign || m.head.IsBehind(progress) || progress.CertifiedRound != m.head.CertifiedRound {
+	f := &m.freshness.following
+	if !f.isActive || !m.hasSameHistory(reply) {
 		return
 	}
 	if f.roundCount == 0 || f.round < m.head.CertifiedRound {

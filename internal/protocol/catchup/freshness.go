@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -40,11 +41,9 @@ const (
 type freshness struct {
 	state          State
 	hasBeenCurrent bool
-	// wasInterrupted is set while the node is not current, and stays set until it has time left in an open round and no clock query.
-	wasInterrupted bool
 	// cause says why the node last ceased to be current.
 	cause string
-	check *confirmation
+	check *query
 	// confirmedRound is the last certified round at the latest confirmation.
 	confirmedRound uint64
 	// signedModelRound is the last round of which the node has signed a model.
@@ -53,32 +52,20 @@ type freshness struct {
 	progressTime  time.Duration
 	isolatedSince time.Duration
 	following     following
+	// replyTime is the start of the latest call to which a full node has replied with the same last certificates.
+	replyTime time.Duration
 
 	// requested is the time of the latest call of Confirm that is not satisfied, and requestedCheck serves it.
 	requested      machine.Deadline
-	requestedCheck *confirmation
+	requestedCheck *query
 	// quorumTime is the start of the latest requested confirmation that has succeeded.
 	quorumTime machine.Deadline
 }
 
-// confirmation is a query that counts the full nodes that claim no certificate that this node lacks. An invented
-// claim therefore costs one reply and no more.
-type confirmation struct {
-	*query
-	replyCount int
-}
-
-func (c *confirmation) isActive() bool { return c != nil && c.IsActive() }
-
-func (c *confirmation) cancel() {
-	if c != nil {
-		c.Cancel()
-	}
-}
-
-func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()) *confirmation {
-	c := new(confirmation)
-	c.query = m.queries.Start(&query{
+// startConfirmation counts the full nodes that claim no certificate that this node lacks. An invented claim
+// therefore costs one reply and no more.
+func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()) (c *query) {
+	return m.queries.Start(&query{
 		Peers: m.getHeadRole().OrderPeers(), Required: required, Finish: finish,
 		BuildRequest: encodeProgressRequest,
 		Accept: func(_ genesis.Participant, reply *Input) bool {
@@ -90,17 +77,10 @@ func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()
 				return false
 			}
 			mayBeCertified := max(reply.progress.SignedModelRound, m.freshness.signedModelRound) > m.head.CertifiedRound
-			if mayBeCertified && c == m.freshness.requestedCheck {
-				return false
-			}
-			if needsTimer && reply.progress.DeadlineMilliseconds == nil {
-				return false
-			}
-			c.replyCount++
-			return true
+			isUncertain := mayBeCertified && c == m.freshness.requestedCheck
+			return !isUncertain && (!needsTimer || reply.progress.DeadlineMilliseconds != nil)
 		},
 	})
-	return c
 }
 
 func (m *Machine) markStale(cause string) {
@@ -109,7 +89,7 @@ func (m *Machine) markStale(cause string) {
 		c.state, c.cause = StateConfirming, cause
 	}
 	c.following = following{}
-	c.check.cancel()
+	c.check.Cancel()
 }
 
 // followHistory runs after the history has grown from previous.
@@ -123,16 +103,13 @@ func (m *Machine) followHistory(previous Head) {
 	case c.state == StateAwaitingQuorum || c.state == StateOverdue:
 		m.markStale(c.cause)
 	case isNewConfig || previous.GetDecidedRound() == 0:
-		c.check.cancel()
+		c.check.Cancel()
 	}
 	if isNewConfig {
-		c.requestedCheck.cancel()
+		c.requestedCheck.Cancel()
 	}
-	for _, check := range []*confirmation{c.check, c.requestedCheck} {
-		if check.isActive() {
-			check.RetrySoon(m.now)
-		}
-	}
+	c.check.RetrySoon(m.now)
+	c.requestedCheck.RetrySoon(m.now)
 }
 
 func (m *Machine) isCertificateOverdue() bool {
@@ -170,10 +147,10 @@ func (m *Machine) updateFreshness() {
 func (m *Machine) startDueConfirmation(role Role) {
 	c := &m.freshness
 	switch {
-	case c.check.isActive():
+	case c.check.IsActive():
 	case c.state == StateConfirming:
 		m.confirmHistory(role, true)
-	case c.state == StateAwaitingQuorum && (m.clock.earliestBound.IsSet() || m.clock.deadline.IsSet()):
+	case c.state == StateAwaitingQuorum && m.clock.GetBounds() != roundclock.Bounds{}:
 		c.check = m.startConfirmation(role.GetSampleSize(), true, func() {
 			c.progressTime = m.now
 			m.becomeCurrent()
@@ -209,7 +186,7 @@ func (m *Machine) becomeCurrent() {
 	c := &m.freshness
 	c.state, c.hasBeenCurrent, c.following = StateCurrent, true, following{}
 	c.confirmedRound, c.isolatedSince = m.head.CertifiedRound, m.now
-	c.check.cancel()
+	c.check.Cancel()
 	m.fetcher.isBehindQuery = false
 }
 
@@ -223,9 +200,9 @@ func (m *Machine) Confirm(now time.Duration) {
 func (m *Machine) startRequestedConfirmation(role Role) {
 	c, startTime := &m.freshness, m.now
 	if c.requested.Expire(m.now - timing.ConfirmationTimeout) {
-		c.requestedCheck.cancel()
+		c.requestedCheck.Cancel()
 	}
-	if c.requested.IsSet() && !c.requestedCheck.isActive() {
+	if c.requested.IsSet() && !c.requestedCheck.IsActive() {
 		c.requestedCheck = m.startConfirmation(role.GetQuorumSize(), false, func() {
 			c.quorumTime, c.progressTime = machine.At(startTime), m.now
 			c.requested.Expire(startTime)
@@ -240,6 +217,9 @@ func (m *Machine) MarkModelSigned() { m.freshness.signedModelRound = m.round.num
 // GetConfirmationTime returns a time such that the history has every round whose model was certified before it.
 func (m *Machine) GetConfirmationTime() machine.Deadline { return m.freshness.quorumTime }
 
+// GetLastAgreementTime returns the latest time at which another full node is known to have had no further certificate, or the start.
+func (m *Machine) GetLastAgreementTime() time.Duration { return m.freshness.replyTime }
+
 // GetState returns the state. It is valid after Ready.
 func (m *Machine) GetState() State {
 	if m.freshness.state == StateConfirming && m.freshness.following.roundCount >= followingRoundCount {
@@ -251,13 +231,19 @@ func (m *Machine) GetState() State {
 // IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
 // the newest round may still be on its way. The answer is valid until GetExpiryTime.
 func (m *Machine) IsCurrent(finalizedRound uint64) bool {
-	return m.freshness.state == StateCurrent && !m.isDeadlineUnconfirmed() && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.GetDecidedRound()
+	return m.freshness.state == StateCurrent && !m.clock.IsUnconfirmed() && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.GetDecidedRound()
 }
 
-// isDeadlineUnconfirmed reports whether the node, after an interruption, still asks for the deadline of its round.
-// A query that started later does not count, because one false sample can cause it.
-func (m *Machine) isDeadlineUnconfirmed() bool {
-	return m.IsResumingDeadline() || m.clock.query.IsActive() && m.freshness.wasInterrupted
+func (m *Machine) classifyHistory() roundclock.History {
+	switch state := m.GetState(); {
+	case state == StateCurrent || state == StateFollowing:
+		return roundclock.HistoryCurrent
+	case state != StateConfirming:
+		return roundclock.HistoryStalled
+	case m.freshness.hasBeenCurrent:
+		return roundclock.HistoryConfirming
+	}
+	return roundclock.HistoryStarting
 }
 
 // GetExpiryTime returns the time after which a Machine that has had no input is no longer current.
@@ -269,19 +255,19 @@ func (m *Machine) GetExpiryTime() time.Duration {
 func (m *Machine) ExplainState() string {
 	c := &m.freshness
 	switch {
-	case c.state == StateCurrent && m.isDeadlineUnconfirmed():
+	case c.state == StateCurrent && m.clock.IsUnconfirmed():
 		return fmt.Sprintf("waiting for a quorum of full nodes to report the deadline of round %d", m.head.CertifiedRound+1)
 	case c.state == StateCurrent:
 		return fmt.Sprintf("fetching the model of round %d", m.head.CertifiedRound)
 	case c.state == StateAwaitingQuorum:
 		return fmt.Sprintf("fewer than %d of %d full nodes are online", m.head.Config.Quorum(), len(m.head.Config.FullNodes))
-	case c.check.isActive() && m.head.GetDecidedRound() == 0 && !c.hasBeenCurrent:
+	case c.check.IsActive() && m.head.GetDecidedRound() == 0 && !c.hasBeenCurrent:
 		config := m.head.Config
-		onlineCount := c.check.replyCount + config.Quorum() - m.role.GetQuorumSize()
+		onlineCount := c.check.GetAcceptedCount() + config.Quorum() - m.role.GetQuorumSize()
 		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", onlineCount, len(config.FullNodes), config.Quorum())
-	case c.check.isActive():
+	case c.check.IsActive():
 		return fmt.Sprintf("%s, and %d of the %d other full nodes that it needs have confirmed that round %d is the last certified one",
-			c.cause, c.check.replyCount, c.check.Required, m.head.CertifiedRound)
+			c.cause, c.check.GetAcceptedCount(), c.check.Required, m.head.CertifiedRound)
 	}
 	return fmt.Sprintf("%s, so rounds after %d may be certified", c.cause, m.head.CertifiedRound)
 }

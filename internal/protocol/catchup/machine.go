@@ -1,5 +1,5 @@
 // Package catchup keeps a node's certified history equal to the network's. It spreads and fetches certificates,
-// decides whether the node is current, keeps the deadline, delivers headers, and turns conflicting headers into evidence.
+// decides whether the node is current, samples the deadline, delivers headers, and turns conflicting headers into evidence.
 //
 // A peer's claim about its progress has no effect but a request: only verified certificates extend the history.
 // Only the claims of f+1 full nodes lower the deadline.
@@ -15,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -70,7 +71,8 @@ type Machine struct {
 	queries fetch.Queries[Input]
 
 	round        openRound
-	clock        roundClock
+	clock        roundclock.Clock
+	sampler      sampler
 	neighborhood neighborhood
 	fetcher      certificateFetcher
 	freshness    freshness
@@ -94,7 +96,7 @@ func New(now time.Duration, options Options) *Machine {
 	m := &Machine{options: options, timing: options.Tuning.Resolve(), head: options.Head, now: now, nextMaintenance: now}
 	m.queries.Timing, m.fetcher.growthTime = m.timing, now
 	m.fetcher.requests = fetch.NewTracker[struct{}](fetch.Options{MinTimeout: m.timing.RequestTimeout})
-	m.freshness.isolatedSince, m.freshness.cause = now, "the node has started"
+	m.freshness = freshness{isolatedSince: now, replyTime: now, cause: "the node has started"}
 	m.headers = headerIndex{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
 	m.resetClock()
@@ -110,7 +112,7 @@ func (m *Machine) advance(now time.Duration) {
 	if lateness > m.getSchedule().SuspensionThreshold() {
 		m.markInterrupted("the process was suspended")
 		// Its replies may be from before the suspension. startRequestedConfirmation repeats it.
-		m.freshness.requestedCheck.cancel()
+		m.freshness.requestedCheck.Cancel()
 	}
 }
 
@@ -238,7 +240,10 @@ func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis
 	m.advance(now)
 	if input != nil {
 		m.checkHistory(input)
-		m.recordSample(input, m.queries.GetStartTime(id))
+		sentAt := m.queries.GetStartTime(id)
+		if m.recordSample(input, sentAt); m.hasSameHistory(input) {
+			m.freshness.replyTime = max(m.freshness.replyTime, sentAt)
+		}
 	}
 	m.queries.HandleReply(now, id, peer, input)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -51,11 +52,11 @@ func TestFoundersInAMinorityAreNotCurrent(t *testing.T) {
 	n, liar := c.nodes[0], c.nodes[1]
 	c.connectNodes(n, liar)
 	c.splitAt(maxSampleSize + 1)
-	liar.SetDeadline(0, time.Minute, false)
+	liar.SetDeadline(0, time.Minute, roundclock.Observed)
 	c.runFor(10 * time.Second)
 	c.requireState(n, StateAwaitingQuorum)
 	for _, other := range c.nodes {
-		other.SetDeadline(c.Now(), time.Minute, false)
+		other.SetDeadline(c.Now(), time.Minute, roundclock.Observed)
 	}
 	c.runFor(5 * time.Second)
 	c.requireState(n, StateCurrent)

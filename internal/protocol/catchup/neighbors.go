@@ -104,7 +104,7 @@ func (m *Machine) receiveProgress(input *Input) {
 	if s := m.neighborhood.findSource(input.Peer); s != nil && input.progress != nil {
 		s.progress = input.progress
 		// In round 1 the announcement may mean that the peer's timer has started.
-		if !m.role.IsFull && m.head.CertifiedRound == 0 && !m.clock.earliestBound.IsSet() {
+		if !m.role.IsFull && m.head.CertifiedRound == 0 && !m.clock.GetBounds().Earliest.IsSet() {
 			m.sampleNeighbors(uplinkCount)
 		}
 	}

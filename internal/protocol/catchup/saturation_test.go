@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 )
 
 // runSaturated is runFor with maintenance timers that run 100 ms late.
@@ -20,8 +21,8 @@ func TestSaturatedNodeDefersTheClockQuery(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.runSaturated(6 * time.Second)
 	c.setDeadlines(networkDeadline)
-	light.SetDeadline(c.Now(), lateDeadline, false)
-	if c.runSaturated(6 * time.Second); light.clock.query != nil {
+	light.SetDeadline(c.Now(), lateDeadline, roundclock.Observed)
+	if c.runSaturated(6 * time.Second); light.sampler.query != nil {
 		t.Error("the saturated node asks a quorum for the deadline")
 	}
 	if c.runFor(10 * time.Second); light.GetDeadline() != machine.At(networkDeadline) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -62,7 +63,7 @@ func TestNodeWithStaleNeighborsGetsTheCertificatesWithinTheFinalityBound(t *test
 			c.connectNodes(node, neighbor)
 			neighbor.fetcher.nextPoll = time.Hour
 		}
-		node.SetDeadline(c.Now(), 5*time.Second, false)
+		node.SetDeadline(c.Now(), 5*time.Second, roundclock.Observed)
 		c.runFor(5 * time.Second)
 		c.certifyRound(c.nodes[4:10], missing)
 		if c.runFor(timing.FinalityBound); node.head.CertifiedRound != 1 {

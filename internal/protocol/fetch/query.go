@@ -51,6 +51,9 @@ type queryCall struct {
 // IsActive reports whether q, which may be nil, has started and is neither finished nor cancelled.
 func (q *Query[R]) IsActive() bool { return q != nil && q.isActive }
 
+// GetAcceptedCount returns the number of replies that count.
+func (q *Query[R]) GetAcceptedCount() int { return q.acceptedCount }
+
 // Cancel ends q, which may be nil. Its outstanding replies are ignored.
 func (q *Query[R]) Cancel() {
 	if q != nil {

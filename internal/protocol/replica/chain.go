@@ -24,8 +24,7 @@ func (r *Replica) followChain() {
 	r.head = head
 	r.handleNewDecisions()
 	if head.CertifiedRound != previous.CertifiedRound {
-		r.closing.certifiedAt = r.now
-		r.closing.mayBeLate = r.closing.mayBeLate || r.hasJustResumed()
+		r.closing.RecordCertificate(r.now)
 	}
 	r.catchUp.SetHead(r.now, head)
 	r.signer.Follow(r.now, head, r.catchUp.GetState())

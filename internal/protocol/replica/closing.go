@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 )
 
 // transferView is the dispersal.Consensus of a full node's round.
@@ -34,7 +35,7 @@ func (r *Replica) addClosedNote(note gossip.Note) {
 		return
 	}
 	if round.closingProof = round.closingProof.Append(note); round.closingProof.IsComplete(round.Config) {
-		r.observeClosing()
+		r.observeClosing(roundclock.Observed)
 		r.updateTransfer(transfer.HandleClosingProof)
 	}
 }

@@ -70,7 +70,7 @@ func (r *Replica) describeSigning(snapshot *Snapshot) {
 func (r *Replica) describeFreshness(snapshot *Snapshot) {
 	status := &snapshot.status
 	snapshot.expiryTime, snapshot.ConfirmationTime = r.catchUp.GetExpiryTime(), r.catchUp.GetConfirmationTime()
-	snapshot.IsRemovalConfirmed = r.catchUp.IsRemovalConfirmed()
+	snapshot.IsRemovalConfirmed, snapshot.confirmedAt = r.catchUp.IsRemovalConfirmed(), r.catchUp.GetLastAgreementTime()
 	status.IsCurrent = r.model != nil && r.diskFailure == nil && status.Phase != PhaseCatchingUp && r.catchUp.IsCurrent(r.model.Round)
 	if !status.IsCurrent && status.Phase != PhaseStalled && status.Phase != PhaseCatchingUp {
 		if status.Phase != PhaseWaitingForQuorum || !snapshot.IsAboutToSign {

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 )
 
@@ -35,10 +36,7 @@ type CatchUp interface {
 	HandleDecision(now time.Duration, decision certificate.Decision)
 	OpenRound(now time.Duration)
 	CloseRound(now time.Duration)
-	SetDeadline(now, at time.Duration, needsSamples bool)
-	ResumeDeadline(now, at time.Duration)
-	IsResumingDeadline() bool
-	MarkDeadlinePassed()
+	SetDeadline(now, at time.Duration, basis roundclock.Basis)
 	AddRoundHeaders(now time.Duration, headers []certificate.Header)
 	AddEvidence(now time.Duration, list []certificate.Evidence)
 	MarkDecidedLocally()
@@ -58,9 +56,11 @@ type CatchUp interface {
 	IsCurrent(finalizedRound uint64) bool
 	GetExpiryTime() time.Duration
 	GetConfirmationTime() machine.Deadline
+	GetLastAgreementTime() time.Duration
 	IsRemovalConfirmed() bool
 	GetConflict() *catchup.Conflict
 	GetCertifiedRound(peer genesis.Participant) (uint64, bool)
+	GetClock() *roundclock.Clock
 	GetDeadline() machine.Deadline
 	GetLag() time.Duration
 	GetPeakLag() time.Duration

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -131,7 +132,7 @@ func (r *Replica) countOnlineNode() {
 	round := r.round
 	if round.onlineCount++; round.onlineCount == round.Config.Quorum() && round.Round == 1 {
 		r.logger.Info("a quorum of full nodes is online", "round", round.Round)
-		r.catchUp.SetDeadline(r.now, r.now+round.Config.Settings.Period(), false)
+		r.catchUp.SetDeadline(r.now, r.now+round.Config.Settings.Period(), roundclock.Observed)
 		r.followDeadline()
 	}
 }
@@ -143,7 +144,7 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 		r.enterState(stateDeadline)
 	}
 	if ready.DeadlineQuorum {
-		r.observeClosing()
+		r.observeClosing(roundclock.Observed)
 		r.announceClosing()
 	}
 	if ready.DeadlineQuorum || ready.Progressed != nil || len(ready.TimelyHeaders)+len(ready.Evidence) > 0 {

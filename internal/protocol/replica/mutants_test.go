@@ -23,7 +23,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"stored certificate waits", "readiness.go", "r.isBehindStorage(r.storage.GetHead()) || ", ""},
 		{"dropping a round waits", "readiness.go", " || r.mustDropRounds()", ""},
 		{"opening a round waits", "readiness.go", " || r.canOpenRound()", ""},
-		{"the training time counts from the own download", "timer.go", "c.certifiedAt+schedule", "now+schedule"},
+		{"the training time counts from the own download", "../roundclock/closing.go", "c.certifiedAt+schedule", "now+schedule"},
 		{"current while catching up", "describe.go", " && status.Phase != PhaseCatchingUp && r.catchUp", " && r.catchUp"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}

@@ -20,6 +20,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/relay"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
@@ -101,12 +102,10 @@ type Replica struct {
 	model  *aggregation.Model
 	roster roster
 	// closing is that of the last round that the node has seen close, and lastDeadline the last value of round.deadline.
-	closing      closing
+	closing      roundclock.Closing
 	lastDeadline machine.Deadline
 	// publishedRound is the last closed round with an own header. A disk failure closes a round before its end.
 	publishedRound uint64
-	// lastInputAt is when a peer's last message, call or reply arrived.
-	lastInputAt machine.Deadline
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links

@@ -55,25 +55,6 @@ func TestRoundOpensOnceItsReferenceDecisionIsRepaired(t *testing.T) {
 	f.expect("event open 3")
 }
 
-func TestInitialDeadline(t *testing.T) {
-	const second = time.Second
-	schedule, previous := timing.Schedule{Parameters: &timing.Defaults, Period: 120 * second, FullNodeCount: 4}, closing{round: 4, at: 1000 * second}
-	for name, test := range map[string]struct {
-		round          uint64
-		open, expected time.Duration
-		needsSamples   bool
-	}{
-		"a fast sync keeps the period":       {5, 1020 * second, 1120 * second, false},
-		"a late model leaves half a period":  {5, 1510 * second, 1560 * second, false},
-		"catch-up gives only an upper bound": {7, 1300 * second, 1420 * second, true},
-	} {
-		previous.certifiedAt = test.open - 10*second
-		if at, needsSamples := previous.getDeadline(test.open, test.round, schedule); at != test.expected || needsSamples != test.needsSamples {
-			t.Errorf("%s: got %v and %v, expected %v and %v", name, at, needsSamples, test.expected, test.needsSamples)
-		}
-	}
-}
-
 func TestExpectedTableReachesTheTransferInOneInstant(t *testing.T) {
 	f := newFixture(t)
 	f.gossipOutput.ExpectedTable = new(make(certificate.Table, 5))

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
@@ -48,8 +49,6 @@ type round struct {
 	state roundState
 	// deadline is unset until the timer of round 1 starts.
 	deadline machine.Deadline
-	// resumedAt is when the node last began to receive after it may have missed the closing.
-	resumedAt machine.Deadline
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission
@@ -144,8 +143,8 @@ func (r *Replica) enterState(state roundState) {
 	if round.state == stateOpen {
 		round.progressAt = r.now
 		// With f false samples, "no time left" from a node that has all headers could end the round before the last one has spread.
-		if round.consensus == nil || !round.consensus.HasAllHeaders() {
-			r.catchUp.MarkDeadlinePassed()
+		if clock := r.catchUp.GetClock(); clock != nil && (round.consensus == nil || !round.consensus.HasAllHeaders()) {
+			clock.MarkPassed()
 		}
 		deadline, _ := round.deadline.Get()
 		r.emit(Event{Kind: EventDeadline, Round: round.Round, TimeLeft: max(deadline-r.now, 0)})
@@ -161,7 +160,7 @@ func (r *Replica) enterState(state roundState) {
 // applyDecision gives the open round its durable, certified decision.
 func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.enterState(stateDecided)
-	r.observeClosing()
+	r.observeClosing(roundclock.Estimated)
 	r.updateTransfer(transfer.MarkDecided)
 	r.updateBlobAdmission()
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember

@@ -29,6 +29,8 @@ type Status struct {
 	Full        bool
 	// IsCurrent is false if the network may be beyond Round. StallReason then says why.
 	IsCurrent bool
+	// ConfirmationAge is the time since another full node confirmed that it has no further certificate, or since the start.
+	ConfirmationAge time.Duration
 	// Round is the round in progress: FinalizedRound + 1.
 	Round uint64
 	Phase Phase
@@ -77,11 +79,14 @@ type Snapshot struct {
 	deadline machine.Deadline
 	// expiryTime is when status.IsCurrent ceases to hold if the replica does not run.
 	expiryTime time.Duration
+	// confirmedAt is the time from which status.ConfirmationAge counts.
+	confirmedAt time.Duration
 }
 
 // GetStatus returns the status at the time now, which is not before that of the snapshot.
 func (s Snapshot) GetStatus(now time.Duration) Status {
 	status := s.status
+	status.ConfirmationAge = now - s.confirmedAt
 	if status.IsCurrent && now > s.expiryTime {
 		status.IsCurrent = false
 		status.Phase, status.StallReason = PhaseCatchingUp, "the process was suspended or is overloaded"

@@ -18,7 +18,7 @@ func (r *Replica) encodeTimer(timeLeft time.Duration) []byte {
 // saveTimer stores the time that is left to a full node's deadline. Without it, a round would start a new period if at most f
 // full nodes ran through its deadline.
 func (r *Replica) saveTimer() {
-	if r.round == nil || r.round.consensus == nil || r.round.state >= stateCut || r.diskFailure != nil || r.catchUp.IsResumingDeadline() {
+	if clock := r.catchUp.GetClock(); clock == nil || clock.IsResuming() || r.round.consensus == nil || r.round.state >= stateCut || r.diskFailure != nil {
 		return
 	}
 	// A round that has closed early waits for uploads until this deadline.
@@ -45,6 +45,6 @@ func (r *Replica) resumeTimer() {
 	}
 	if timeLeft := time.Duration(binary.BigEndian.Uint64(data)); bytes.Equal(data, r.encodeTimer(timeLeft)) {
 		timeLeft = min(max(timeLeft, timing.MinResumedTime), r.round.Config.Settings.Period())
-		r.catchUp.ResumeDeadline(r.now, r.now+timeLeft)
+		r.catchUp.GetClock().Resume(r.now, r.now+timeLeft)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -123,7 +124,7 @@ func (r *Replica) advanceDispersal() {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
 	}
 	if ready.Closed {
-		r.observeClosing()
+		r.observeClosing(roundclock.Observed)
 	}
 }
 
