@@ -1,8 +1,12 @@
 """Small messages from rank 0 to the other ranks of a lab."""
 
+import os
 import pickle
+import socket
+import threading
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
 import torch
@@ -10,12 +14,35 @@ from torch import distributed
 
 from jinhollow import errors
 
+_HEARTBEAT_SECONDS = 1.0
 _Value = TypeVar("_Value")
 _created_counts: Counter[tuple[int, ...]] = Counter()  # by the ranks of the group
 
 
 def find_default_group() -> "distributed.ProcessGroup | None":
     return distributed.group.WORLD if distributed.is_available() else None
+
+
+def select_nccl_interfaces(names: Sequence[str], setting: str) -> list[str]:
+    """Return the network interfaces in the order in which NCCL tries them if NCCL_SOCKET_IFNAME is `setting`."""
+    if not setting:
+        return sorted(names, key=lambda name: (name == "lo", name.startswith(("docker", "virbr")), name[:2] != "ib"))
+    is_excluded, is_exact, patterns = setting[0] == "^", "=" in setting[:2], tuple(setting.lstrip("^=").split(","))
+    return [name for name in names if (name in patterns if is_exact else name.startswith(patterns)) != is_excluded]
+
+
+def _connect_gloo(group: Any, store: Any) -> Any:
+    """Return a Gloo backend with the ranks and the timeout of `group`."""
+    gloo: Any = distributed.ProcessGroupGloo
+    options = gloo._Options()
+    options._timeout = group._get_backend(group._device_types[0]).options._timeout
+    if "nccl" in distributed.get_backend(group) and "GLOO_SOCKET_IFNAME" not in os.environ:
+        # Gloo's default is the address of the host's name, which other hosts may be unable to reach, as on Debian.
+        names = [name for _, name in socket.if_nameindex()]
+        for name in select_nccl_interfaces(names, os.environ.get("NCCL_SOCKET_IFNAME", "")):
+            with suppress(RuntimeError):  # The interface has no address.
+                options._devices = options._devices or [gloo.create_device(interface=name)]
+    return gloo(store, group.rank(), group.size(), options if options._devices else options._timeout)
 
 
 class ControlGroup:
@@ -26,53 +53,72 @@ class ControlGroup:
     """
 
     def __init__(self, group: "distributed.ProcessGroup | None") -> None:
-        self._rank = 0 if group is None else group.rank()
-        self.is_leader = self._rank == 0
-        self._backend: Any = None
+        self.rank, self.rank_count = (0, 1) if group is None else (group.rank(), group.size())
+        self.is_leader = self.rank == 0
+        self.is_connected = self.rank_count > 1
+        """If false, each method behaves as on a single rank. Clear it once the ranks may be out of step."""
         self._deferred_error: Exception | None = None
-        if group is not None and group.size() > 1:
+        if group is not None and self.is_connected:
             ranks = tuple(distributed.get_process_group_ranks(group))
             _created_counts[ranks] += 1
             group_store = distributed.distributed_c10d._get_process_group_store(group)
             store = torch._C._distributed_c10d.PrefixStore(f"jinhollow/{_created_counts[ranks]}", group_store)
-            timeout = distributed.default_pg_timeout
-            self._backend = distributed.ProcessGroupGloo(store, group.rank(), group.size(), timeout)
+            self._backend = _connect_gloo(group, store)
 
     def broadcast_integers(self, values: list[int], root_rank: int = 0) -> list[int]:
         """Return the `values` of `root_rank`, which have the same length on every rank."""
-        if self._backend is None:
+        if not self.is_connected:
             return values
         return self._broadcast(torch.tensor(values, dtype=torch.int64, device="cpu"), root_rank).tolist()
 
     def broadcast_object(self, value: _Value, root_rank: int = 0) -> _Value:
         """Return the `value` of `root_rank`."""
-        if self._backend is None:
+        if not self.is_connected:
             return value
         encoded = bytearray(pickle.dumps(value))
         (byte_count,) = self.broadcast_integers([len(encoded)], root_rank)
-        if self._rank != root_rank:
+        if self.rank != root_rank:
             encoded = bytearray(byte_count)
         self._broadcast(torch.frombuffer(encoded, dtype=torch.uint8), root_rank)
         received: _Value = pickle.loads(encoded)
         return received
 
+    def find_maxima(self, values: list[int], timeout: float | None = None) -> list[int]:
+        """Return the largest of any rank for each element. After `timeout` seconds, disconnect and return `values`."""
+        if self.is_connected:
+            message = torch.tensor(values, dtype=torch.int64, device="cpu")
+            self.is_connected = _wait_for_work(self._backend.allreduce([message], distributed.ReduceOp.MAX), timeout)
+            return message.tolist() if self.is_connected else values
+        return list(map(int, values))
+
     def find_maximum(self, value: int) -> int:
         """Return the largest `value` of any rank."""
-        values = torch.tensor([value], dtype=torch.int64, device="cpu")
-        if self._backend is not None:
-            self._backend.allreduce([values], distributed.ReduceOp.MAX).wait()
-        return int(values)
+        return self.find_maxima([value])[0]
 
     def call_on_leader(self, function: Callable[[], _Value]) -> _Value:
-        """Call `function` on rank 0, and return its result or raise its exception on every rank."""
+        """Call `function` on rank 0, and return its result or raise its exception on every rank.
+
+        Heartbeats keep the other ranks from timing out, so `function` may block for any time, but not use this group.
+        """
         result: Any = None
-        error = None
+        error, has_returned = None, threading.Event()
+
+        def send_heartbeats() -> None:
+            while not has_returned.wait(_HEARTBEAT_SECONDS):
+                self.broadcast_object(None)
+
         if self.is_leader:
+            (heartbeats := threading.Thread(target=send_heartbeats, name="jinhollow-heartbeats", daemon=True)).start()
             try:
                 result = function()
             except Exception as leader_error:  # noqa: BLE001 - raise_on_all_ranks raises it.
                 error = leader_error
-        has_failed, received = self.broadcast_object((error is not None, result))
+            finally:
+                has_returned.set()
+            heartbeats.join()
+        while not (outcome := self.broadcast_object((error is not None, result))):
+            pass
+        has_failed, received = outcome
         if has_failed:
             self.raise_on_all_ranks(error)
         value: _Value = received
@@ -94,14 +140,17 @@ class ControlGroup:
                 self._deferred_error = error
         return None
 
-    def raise_deferred_error(self) -> None:
-        """Raise on every rank if call_deferred has kept an exception on any."""
+    def raise_deferred_error(self, flag: bool = False) -> bool:
+        """Raise on every rank if call_deferred has kept an exception on any. Return whether any rank passes `flag`."""
         error, self._deferred_error = self._deferred_error, None
-        self.raise_if_any_rank_failed(error)
+        failed_rank, has_flag = self.find_maxima([self.rank if error else -1, flag])
+        if failed_rank >= 0:
+            self.raise_on_all_ranks(error, failed_rank)
+        return bool(has_flag)
 
     def raise_if_any_rank_failed(self, error: Exception | None) -> None:
         """Call raise_on_all_ranks if any rank passes an exception."""
-        if (failed_rank := self.find_maximum(self._rank if error else -1)) >= 0:
+        if (failed_rank := self.find_maximum(self.rank if error else -1)) >= 0:
             self.raise_on_all_ranks(error, failed_rank)
 
     def raise_on_all_ranks(self, error: Exception | None, root_rank: int = 0) -> NoReturn:
@@ -116,5 +165,12 @@ class ControlGroup:
     def _broadcast(self, message: torch.Tensor, root_rank: int) -> torch.Tensor:
         options = distributed.BroadcastOptions()
         options.rootRank, options.rootTensor = root_rank, 0
-        self._backend.broadcast([message], options).wait()
+        _wait_for_work(self._backend.broadcast([message], options))
         return message
+
+
+def _wait_for_work(work: Any, timeout: float | None = None) -> bool:
+    """Like Work.wait, but signal handlers run meanwhile, and the result after `timeout` seconds is False."""
+    is_done = threading.Event()
+    work.get_future().add_done_callback(lambda _: is_done.set())
+    return is_done.wait(timeout) and work.wait()
