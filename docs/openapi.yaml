@@ -163,7 +163,7 @@ paths:
   /v1/pins/{round}:
     put:
       operationId: putPin
-      summary: Keep a round's checkpoint until it is unpinned. 404 until it is certified, 410 once pruned.
+      summary: Keep a round's checkpoint until it is unpinned. 404 until it is certified, 410 if it is pruned and no peer supplies it.
       parameters: [{$ref: "#/components/parameters/Round"}]
       responses:
         "200": {$ref: "#/components/responses/Pins"}
@@ -172,6 +172,17 @@ paths:
       operationId: deletePin
       summary: Delete a pinned checkpoint.
       parameters: [{$ref: "#/components/parameters/Round"}]
+      responses:
+        "200": {$ref: "#/components/responses/Pins"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pins/{round}/checkpoint:
+    put:
+      operationId: restorePin
+      summary: Pin a round from a file of getCheckpoint. 400 unless the file has the certified model hash.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
       responses:
         "200": {$ref: "#/components/responses/Pins"}
         default: {$ref: "#/components/responses/Error"}

@@ -4,20 +4,22 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 
 	"github.com/jinhollow/jinhollow/internal/api"
 )
 
 type modelPinCommand struct {
-	Round  *uint64 `arg:"" optional:"" help:"The round to pin. Without it, list the pinned rounds."`
-	Remove bool    `help:"Delete the pinned checkpoint instead."`
+	Round  *uint64 `arg:"" optional:"" help:"The round to pin, which the node fetches from its peers if necessary. Without it, list the pinned rounds."`
+	Remove bool    `xor:"action" help:"Delete the pinned checkpoint instead."`
+	File   string  `xor:"action" placeholder:"FILE" help:"Restore the pin from this output of model export --checkpoint. The node verifies it."`
 	clientFlags
 	outputFlags
 }
 
 func (c *modelPinCommand) Run(ctx context.Context) error {
-	if c.Remove && c.Round == nil {
-		return inputErrorf("--remove needs a round")
+	if (c.Remove || c.File != "") && c.Round == nil {
+		return inputErrorf("--remove and --file need a round")
 	}
 	client, err := c.newClient()
 	if err != nil {
@@ -29,6 +31,8 @@ func (c *modelPinCommand) Run(ctx context.Context) error {
 		err = client.GetJSON(ctx, "/v1/pins", &pins)
 	case c.Remove:
 		err = client.SendJSON(ctx, http.MethodDelete, fmt.Sprintf("/v1/pins/%d", *c.Round), nil, &pins)
+	case c.File != "":
+		pins, err = c.restorePin(ctx, client)
 	default:
 		err = client.SendJSON(ctx, http.MethodPut, fmt.Sprintf("/v1/pins/%d", *c.Round), nil, &pins)
 	}
@@ -36,4 +40,13 @@ func (c *modelPinCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(pins, fmt.Sprintf("pinned rounds: %v\n", pins.Rounds))
+}
+
+func (c *modelPinCommand) restorePin(ctx context.Context, client *api.Client) (api.Pins, error) {
+	file, err := os.Open(c.File)
+	if err != nil {
+		return api.Pins{}, inputError{err}
+	}
+	defer file.Close()
+	return client.RestorePin(ctx, *c.Round, file)
 }

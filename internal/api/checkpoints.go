@@ -1,9 +1,15 @@
 package api
 
-import "net/http"
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+)
 
 func init() {
 	registerRoute("GET /v1/checkpoints/{round}", (*Server).getCheckpoint)
+	registerRoute("PUT /v1/pins/{round}/checkpoint", (*Server).putPinCheckpoint)
 	registerRoute("GET /v1/pins", (*Server).listPins)
 	registerRoute("PUT /v1/pins/{round}", (*Server).putPin)
 	registerRoute("DELETE /v1/pins/{round}", (*Server).deletePin)
@@ -27,9 +33,22 @@ func (s *Server) listPins(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *Server) putPin(w http.ResponseWriter, r *http.Request) error {
+	return s.editPins(w, r, func(round uint64) error { return s.node.PinModel(r.Context(), round) })
+}
+
+func (s *Server) putPinCheckpoint(w http.ResponseWriter, r *http.Request) error {
+	return s.editPins(w, r, func(round uint64) error { return s.node.RestorePin(round, r.Body) })
+}
+
+func (s *Server) deletePin(w http.ResponseWriter, r *http.Request) error {
+	return s.editPins(w, r, s.node.UnpinModel)
+}
+
+// editPins calls edit with the request's round, and answers with the resulting pins.
+func (s *Server) editPins(w http.ResponseWriter, r *http.Request, edit func(round uint64) error) error {
 	round, err := parseRound(r)
 	if err == nil {
-		err = s.node.PinModel(r.Context(), round)
+		err = edit(round)
 	}
 	if err != nil {
 		return err
@@ -37,13 +56,12 @@ func (s *Server) putPin(w http.ResponseWriter, r *http.Request) error {
 	return s.listPins(w, r)
 }
 
-func (s *Server) deletePin(w http.ResponseWriter, r *http.Request) error {
-	round, err := parseRound(r)
-	if err == nil {
-		err = s.node.UnpinModel(round)
-	}
+// RestorePin pins the checkpoint of round from a file that GET /v1/checkpoints/{round} returned.
+func (c *Client) RestorePin(ctx context.Context, round uint64, file io.Reader) (Pins, error) {
+	var pins Pins
+	body, err := c.Send(ctx, http.MethodPut, fmt.Sprintf("/v1/pins/%d/checkpoint", round), file)
 	if err != nil {
-		return err
+		return pins, err
 	}
-	return s.listPins(w, r)
+	return pins, decodeResponse(body, &pins)
 }

@@ -26,6 +26,7 @@ var errorMappings = []struct {
 }{
 	{node.ErrInvalidUpdate, http.StatusBadRequest, CodeInvalidUpdate},
 	{node.ErrInvalidChange, http.StatusBadRequest, CodeBadRequest},
+	{node.ErrInvalidCheckpoint, http.StatusBadRequest, CodeBadRequest},
 	{node.ErrProposalsUnreadable, http.StatusServiceUnavailable, CodeUnavailable},
 	{store.ErrLost, http.StatusServiceUnavailable, CodeUnavailable},
 	{node.ErrNotFound, http.StatusNotFound, CodeNotFound},

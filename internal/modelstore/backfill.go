@@ -95,6 +95,9 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 		if budgetDelay := b.budget.GetDelay(now, limit, cost); budgetDelay > 0 && id.kind != Pinned {
 			return budgetDelay
 		}
+		if id.kind == Pinned {
+			s.files.allowPin(id.round)
+		}
 		err := s.replaceFile(s.ctx, id)
 		if !errors.Is(err, ErrUnavailable) { // A peer also charges a download that the node then fails to store.
 			b.budget.Charge(now, limit, cost)
@@ -157,11 +160,12 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 	firstRecentRound := aggregation.RoundDownToCheckpoint(checkpointRound - min(checkpointRound, s.getRecentCount(round)))
 	// The checkpoint of a rollback or a skip can be a later base, and pruneFiles treats all before it as old.
 	firstRecentRound = max(firstRecentRound, s.findRecentBase(stored, checkpointRound))
-	candidates := listRetainableCheckpoints(base)
+	pauses := s.history.listPauses(checkpointRound)
+	candidates := listRetainableCheckpoints(base, pauses)
 
 	// Peers may have pruned any candidate, so only the stored ones that retention prefers to it count against the budget.
 	missing, freeCount := []fileID{{Checkpoint, 0}}, s.getMaxOldCount(round)
-	for _, checkpoint := range pruneCheckpoints(candidates, checkpointRound, len(candidates)) {
+	for _, checkpoint := range pruneCheckpoints(candidates, checkpointRound, pauses, len(candidates)) {
 		if isOld := checkpoint < firstRecentRound; isOld && slices.Contains(stored, checkpoint) {
 			freeCount--
 		} else if !isOld || freeCount > 0 {
@@ -211,11 +215,17 @@ func (s *Store) listMissingOfLastInterval(firstRound, lastRound uint64) (missing
 
 // listRetainableCheckpoints returns, in ascending order, a superset of the checkpoints before base that
 // pruneCheckpoints keeps in any round from base on.
-func listRetainableCheckpoints(base uint64) (checkpoints []uint64) {
-	for interval := uint64(aggregation.CheckpointInterval); interval < base; interval *= 2 {
-		newest := (base - 1) / interval * interval
-		for index := range min(maxRelativeAge, newest/interval) {
-			checkpoints = append(checkpoints, newest-index*interval)
+func listRetainableCheckpoints(base uint64, pauses pauses) (checkpoints []uint64) {
+	endRounds := []uint64{base}
+	for _, pause := range pauses {
+		endRounds = append(endRounds, min(pause.firstRound, base))
+	}
+	for _, endRound := range endRounds {
+		for interval := uint64(aggregation.CheckpointInterval); interval < endRound; interval *= 2 {
+			newest := (endRound - 1) / interval * interval
+			for index := range min(maxRelativeAge, newest/interval) {
+				checkpoints = append(checkpoints, newest-index*interval)
+			}
 		}
 	}
 	slices.Sort(checkpoints)

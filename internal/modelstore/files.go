@@ -41,6 +41,8 @@ type Files struct {
 	fileSystem store.FS
 	// writeSlots admits one writer per kind, so that a pin never delays an aggregate.
 	writeSlots map[Kind]chan struct{}
+	// removedPins holds the rounds for which removePin has followed the last allowPin. The write slot of Pinned guards it.
+	removedPins map[uint64]bool
 }
 
 // OpenFiles creates the directory if needed and deletes incomplete files.
@@ -54,7 +56,7 @@ func OpenFiles(fileSystem store.FS) (*Files, error) {
 			err = errors.Join(err, fileSystem.RemoveAll(directory+"/"+name))
 		}
 	}
-	files := &Files{fileSystem: fileSystem, writeSlots: map[Kind]chan struct{}{}}
+	files := &Files{fileSystem: fileSystem, writeSlots: map[Kind]chan struct{}{}, removedPins: map[uint64]bool{}}
 	for _, kind := range []Kind{Checkpoint, Pinned, Aggregate} {
 		files.writeSlots[kind] = make(chan struct{}, 1)
 	}
@@ -87,12 +89,34 @@ func (f *Files) Write(kind Kind, round uint64, segments ...[]byte) error {
 
 // Copy durably stores contents.
 func (f *Files) Copy(kind Kind, round uint64, contents io.Reader) error {
-	f.writeSlots[kind] <- struct{}{}
-	defer func() { <-f.writeSlots[kind] }()
+	defer f.acquireWriteSlot(kind)()
+	if kind == Pinned && f.removedPins[round] {
+		return fmt.Errorf("the pin of round %d is %w: it was removed meanwhile", round, ErrUnavailable)
+	}
 	if err := store.CopyFileAtomic(f.fileSystem, FormatName(kind, round), contents); err != nil {
 		return fmt.Errorf("store %s of round %d: %w", kind, round, err)
 	}
 	return nil
+}
+
+func (f *Files) acquireWriteSlot(kind Kind) (release func()) {
+	f.writeSlots[kind] <- struct{}{}
+	return func() { <-f.writeSlots[kind] }
+}
+
+// removePin deletes a pin, and makes Copy refuse it until allowPin.
+func (f *Files) removePin(round uint64) error {
+	defer f.acquireWriteSlot(Pinned)()
+	err := f.Remove(Pinned, round)
+	if err == nil {
+		f.removedPins[round] = true
+	}
+	return err
+}
+
+func (f *Files) allowPin(round uint64) {
+	defer f.acquireWriteSlot(Pinned)()
+	delete(f.removedPins, round)
 }
 
 // Read returns the contents of a file, or an error that matches fs.ErrNotExist.

@@ -20,11 +20,6 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 )
 
-// Pin durably stores the checkpoint of round and exempts it from retention.
-func (s *Store) Pin(ctx context.Context, round uint64) error {
-	return s.storeModel(ctx, fileID{Pinned, round})
-}
-
 func (s *Store) storeModel(ctx context.Context, id fileID) error {
 	reader, err := s.OpenModel(ctx, id.round)
 	if err != nil {
@@ -33,14 +28,6 @@ func (s *Store) storeModel(ctx context.Context, id fileID) error {
 	defer reader.Close()
 	return s.writeFile(id, reader)
 }
-
-// FetchAndPin is Pin that also asks the peers for a checkpoint that this node has pruned or never had.
-func (s *Store) FetchAndPin(ctx context.Context, round uint64) error {
-	return s.replaceFile(ctx, fileID{Pinned, round})
-}
-
-// Unpin deletes the pinned checkpoint of round, if there is one.
-func (s *Store) Unpin(round uint64) error { return s.removeFile(fileID{Pinned, round}) }
 
 // ListRounds returns the rounds that have a file of any of kinds, in ascending order.
 func (s *Store) ListRounds(kinds ...Kind) ([]uint64, error) {
@@ -62,9 +49,9 @@ func (s *Store) ListModels() ([]uint64, error) {
 	rounds, roundsError := s.ListRounds(checkpointKinds...)
 	checkpoints, checkpointsError := s.files.List(Checkpoint)
 	aggregates, aggregatesError := s.files.List(Aggregate)
-	base := s.findRecentBase(checkpoints, slices.Max(append(checkpoints, 0)))
+	windows := s.listModelWindows(checkpoints, slices.Max(append(checkpoints, 0)))
 	for _, round := range aggregates {
-		if index, isListed := slices.BinarySearch(rounds, round); round > base && !isListed && index > 0 && rounds[index-1] == round-1 {
+		if index, isListed := slices.BinarySearch(rounds, round); windows.hasAggregate(round) && !isListed && index > 0 && rounds[index-1] == round-1 {
 			rounds = slices.Insert(rounds, index, round)
 		}
 	}

@@ -9,11 +9,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 )
 
-// repairRetryDelay follows a failed repair, which has queued its file again if it tried to read a model from it.
-const repairRetryDelay = time.Second
+// A failed repair has queued its file again if it tried to read a model from it. These bound the delay of that file.
+const (
+	minRepairDelay = time.Second
+	maxRepairDelay = time.Minute
+)
 
 // retrieval is a download for which any number of goroutines wait. errors has an entry for each file that one of them
 // needs, and is final when done is closed.
@@ -85,20 +90,39 @@ func (s *Store) suspectFile(id fileID) {
 }
 
 func (s *Store) repairFiles() {
+	startTime, retries := time.Now(), map[fileID]fetch.Backoff{}
 	for {
 		select {
 		case id := <-s.suspectFiles:
-			s.queuedFiles.Delete(id)
-			if err := s.repairFile(id); err != nil && s.ctx.Err() == nil {
-				s.options.Logger.Error("repair a model file", "file", id, "error", err)
-				select {
-				case <-time.After(repairRetryDelay):
-				case <-s.ctx.Done():
-				}
+			retry := retries[id]
+			if delay := retry.RetryAt() - time.Since(startTime); delay > 0 {
+				s.goroutines.Go(func() { s.requeueFile(id, delay) })
+				continue
 			}
+			s.queuedFiles.Delete(id)
+			err := s.repairFile(id)
+			if err == nil || s.ctx.Err() != nil {
+				delete(retries, id)
+				continue
+			}
+			s.options.Logger.Error("repair a model file", "file", id, "error", err)
+			retry.Min, retry.Max = minRepairDelay, maxRepairDelay
+			if !errors.Is(err, ErrUnavailable) { // A peer has charged the download that this node could not store.
+				retry.Min, retry.Max = budgetRefillTime, budgetRefillTime
+			}
+			retry.Fail(time.Since(startTime))
+			retries[id] = retry
 		case <-s.ctx.Done():
 			return
 		}
+	}
+}
+
+// requeueFile takes an element of queuedFiles, so at most one call per file is waiting.
+func (s *Store) requeueFile(id fileID, delay time.Duration) {
+	if parallel.Sleep(s.ctx, delay) {
+		s.queuedFiles.Delete(id)
+		s.suspectFile(id)
 	}
 }
 

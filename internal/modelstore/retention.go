@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -86,6 +87,30 @@ func (s *Store) findRecentBase(checkpoints []uint64, round uint64) (base uint64)
 	return base
 }
 
+// modelWindow is a range of rounds whose models are all kept: the checkpoint of base, and the files of the later rounds.
+type modelWindow struct{ base, lastRound uint64 }
+
+type modelWindows []modelWindow
+
+// listModelWindows returns the window of the recent rounds. During a pause it also returns the one from before the
+// pause, whose models are the candidates of a rollback.
+func (s *Store) listModelWindows(checkpoints []uint64, round uint64) modelWindows {
+	windows := modelWindows{{s.findRecentBase(checkpoints, round), math.MaxUint64}}
+	if lastRound, isPaused := s.history.listPauses(round).findLastTrainedRound(); isPaused {
+		lastPrunedRound := lastRound - lastRound%s.getCheckpointInterval(lastRound)
+		windows = append(windows, modelWindow{s.findRecentBase(checkpoints, lastPrunedRound), lastRound})
+	}
+	return windows
+}
+
+func (w modelWindows) hasCheckpoint(round uint64) bool {
+	return slices.ContainsFunc(w, func(window modelWindow) bool { return window.base <= round && round <= window.lastRound })
+}
+
+func (w modelWindows) hasAggregate(round uint64) bool {
+	return slices.ContainsFunc(w, func(window modelWindow) bool { return window.base < round && round <= window.lastRound })
+}
+
 func (s *Store) getMaxOldCount(round uint64) int {
 	return s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round), round).Size))
 }
@@ -119,10 +144,10 @@ func (s *Store) pruneFiles(round uint64) error {
 	if err != nil {
 		return err
 	}
-	base, lastFullRound := s.findRecentBase(checkpoints, round), s.findLastFullRound(round)
-	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
+	windows, lastFullRound := s.listModelWindows(checkpoints, round), s.findLastFullRound(round)
+	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || windows.hasCheckpoint(checkpoint) })
 	retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
-	kept := pruneCheckpoints(old[:retainableCount], round, s.getMaxOldCount(round))
+	kept := pruneCheckpoints(old[:retainableCount], round, s.history.listPauses(round), s.getMaxOldCount(round))
 	leasedRounds := s.leases.listLeasedRounds(round)
 	leasedRound := slices.Min(append(leasedRounds, round))
 	for _, checkpoint := range old {
@@ -133,7 +158,7 @@ func (s *Store) pruneFiles(round uint64) error {
 		}
 	}
 	for _, aggregate := range aggregates {
-		if aggregate <= base && aggregate < leasedRound {
+		if !windows.hasAggregate(aggregate) && aggregate < leasedRound {
 			err = errors.Join(err, s.removeFile(fileID{Aggregate, aggregate}))
 		}
 	}
@@ -141,21 +166,30 @@ func (s *Store) pruneFiles(round uint64) error {
 }
 
 // pruneCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
-// that grow with their age. Those that are farthest from their deletion come first. The choice depends only on round
-// numbers, so all full nodes keep the same ones.
-func pruneCheckpoints(checkpoints []uint64, round uint64, maxCount int) []uint64 {
-	getRelativeAge := func(checkpoint uint64) float64 { return float64(round-checkpoint) / float64(checkpoint&-checkpoint) }
+// that grow with their age. Those that are farthest from their deletion come first, and those of a pause that still lasts
+// come last. The choice depends only on certified history, so all full nodes keep the same ones.
+func pruneCheckpoints(checkpoints []uint64, round uint64, pauses pauses, maxCount int) []uint64 {
+	getRelativeAge := func(checkpoint uint64) float64 {
+		return float64(pauses.getAge(checkpoint, round)) / float64(checkpoint&-checkpoint)
+	}
+	lastTrainedRound, isPaused := pauses.findLastTrainedRound()
+	getRank := func(checkpoint uint64) float64 {
+		if isPaused && checkpoint > lastTrainedRound {
+			return maxRelativeAge + getRelativeAge(checkpoint)
+		}
+		return getRelativeAge(checkpoint)
+	}
 	var kept []uint64
 	for _, checkpoint := range slices.Backward(checkpoints) {
 		if getRelativeAge(checkpoint) < maxRelativeAge {
 			kept = append(kept, checkpoint)
 		}
 	}
-	slices.SortStableFunc(kept, func(a, b uint64) int { return cmp.Compare(getRelativeAge(a), getRelativeAge(b)) })
+	slices.SortStableFunc(kept, func(a, b uint64) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return kept[:min(len(kept), maxCount)]
 }
 
-// EstimateDiskBytes bounds the size of the model directory with the default Retention, no pins and no leases.
+// EstimateDiskBytes bounds the size of the model directory with the default Retention, no pins, no leases and no pause.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
 	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config, config.FirstRound).Size, int64(lightCheckpointInterval), 0
 	if isFull {

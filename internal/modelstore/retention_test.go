@@ -16,7 +16,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 	for _, maxCount := range []int{defaultCount, 5, 0} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
-			kept = pruneCheckpoints(append(kept, round-12), round, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, nil, maxCount)
 			slices.Sort(kept)
 			if len(kept) > maxCount {
 				t.Fatalf("round %d keeps %d checkpoints, expected at most %d", round, len(kept), maxCount)
@@ -41,7 +41,7 @@ func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
 	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
-			kept = pruneCheckpoints(append(kept, round-12), round, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, nil, maxCount)
 			slices.Sort(kept)
 			if len(kept) == 0 || 4*(round-kept[0]) < min(round, weekRounds) {
 				t.Fatalf("round %d keeps %v, expected one that is a quarter of a week of %d rounds old", round, kept, weekRounds)
@@ -50,14 +50,49 @@ func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
 	}
 }
 
+// listPausesUntil returns all as listPauses would in round.
+func listPausesUntil(all pauses, round uint64) (begun pauses) {
+	for _, pause := range all {
+		if round <= pause.lastRound {
+			pause.lastRound = math.MaxUint64
+		}
+		if pause.firstRound <= round {
+			begun = append(begun, pause)
+		}
+	}
+	return begun
+}
+
 func TestBackfillCandidatesIncludeEveryRetainedCheckpoint(t *testing.T) {
-	var kept []uint64
-	for round := uint64(16); round < 20_000; round += aggregation.CheckpointInterval {
-		kept = pruneCheckpoints(append(kept, round-12), round, math.MaxInt)
-		slices.Sort(kept)
-		candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(round))
-		if actual := slices.Sorted(slices.Values(pruneCheckpoints(candidates, round, math.MaxInt))); !slices.Equal(actual, kept) {
-			t.Fatalf("round %d fetches checkpoints %v, expected %v", round, actual, kept)
+	for _, all := range []pauses{nil, {{9001, 9003}, {4100, 8000}, {1023, 1090}, {1, 30}}} {
+		var kept []uint64
+		for round := uint64(16); round < 20_000; round += aggregation.CheckpointInterval {
+			pauses := listPausesUntil(all, round)
+			kept = pruneCheckpoints(append(kept, round-12), round, pauses, math.MaxInt)
+			slices.Sort(kept)
+			candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(round), pauses)
+			if actual := slices.Sorted(slices.Values(pruneCheckpoints(candidates, round, pauses, math.MaxInt))); !slices.Equal(actual, kept) {
+				t.Fatalf("with pauses %v, round %d fetches checkpoints %v, expected %v", all, round, actual, kept)
+			}
+		}
+	}
+}
+
+func TestPauseDeletesNoEarlierCheckpoint(t *testing.T) {
+	const lastTrainedRound = 1000
+	for _, maxCount := range []int{minDefaultCheckpoints, math.MaxInt} {
+		var kept, expected []uint64
+		for round := uint64(16); round < 20_000; round += aggregation.CheckpointInterval {
+			if round-12 <= lastTrainedRound-12 || round-12 > lastTrainedRound { // A modelWindow keeps the others.
+				kept = append(kept, round-12)
+			}
+			kept = pruneCheckpoints(kept, round, listPausesUntil(pauses{{lastTrainedRound + 1, 20_000}}, round), maxCount)
+			if slices.Sort(kept); round == lastTrainedRound {
+				expected = slices.Clone(kept)
+			}
+			if len(kept) > 4*bits.Len64(round) || len(kept) < len(expected) || !slices.Equal(kept[:len(expected)], expected) {
+				t.Fatalf("round %d keeps %v, expected %v and few others", round, kept, expected)
+			}
 		}
 	}
 }

@@ -78,7 +78,7 @@ type Store struct {
 	leases      leases
 
 	suspectFiles chan fileID
-	queuedFiles  sync.Map // Its keys are the elements of suspectFiles.
+	queuedFiles  sync.Map // Its keys are the elements of suspectFiles, and the files that wait in requeueFile.
 	// scrubbedRound belongs to the tasks of runInOrder.
 	scrubbedRound uint64
 	// finalizedRounds holds the newest round that backfillFiles has not taken yet.

@@ -16,6 +16,8 @@ var (
 	ErrPruned = modelstore.ErrPruned
 	// ErrModelUnavailable: the model is certified, but no peer has replaced a damaged file.
 	ErrModelUnavailable = modelstore.ErrUnavailable
+	// ErrInvalidCheckpoint: a file is not the certified checkpoint of its round.
+	ErrInvalidCheckpoint = modelstore.ErrInvalidCheckpoint
 	// ErrRecoveryRefused: the round is not stalled in a way that the operator's command may safely end.
 	ErrRecoveryRefused = errors.New("recovery refused")
 	// The causes for which package replica refuses an update.

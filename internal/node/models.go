@@ -38,12 +38,24 @@ func (n *Node) openModel(ctx context.Context, round uint64) (*modelstore.Reader,
 	return n.models.OpenModel(ctx, round)
 }
 
-// PinModel durably stores the checkpoint of round and exempts it from retention. Its errors are those of WriteModel.
+// PinModel durably stores the checkpoint of round and exempts it from retention. It fetches a checkpoint that only peers
+// hold. Its errors are those of WriteModel.
 func (n *Node) PinModel(ctx context.Context, round uint64) error {
 	if err := n.checkFinalized(round); err != nil {
 		return err
 	}
 	return n.models.Pin(ctx, round)
+}
+
+// RestorePin is PinModel for a file that WriteCheckpoint wrote. It returns ErrInvalidCheckpoint for any other.
+func (n *Node) RestorePin(round uint64, file io.Reader) error {
+	if err := n.checkFinalized(round); err != nil {
+		return err
+	}
+	if err := model.SkipCheckpointDescription(file); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
+	}
+	return n.models.RestorePin(round, file)
 }
 
 // UnpinModel deletes the pinned checkpoint of round, if there is one, unless a pending rollback relies on it.

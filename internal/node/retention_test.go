@@ -330,3 +330,72 @@ func TestLongerModelRoundsSurviveTheReplacementOfEveryDisk(t *testing.T) {
 		nodetest.Must(w.Labs[0].ReadModel(10))
 	})
 }
+
+// runRoundWithAmendment has labs 0 to 2 approve amendment, on which round then agrees.
+func runRoundWithAmendment(w *nodetest.Network, round uint64, amendment string) {
+	for _, lab := range w.Labs[:3] {
+		nodetest.Must(lab.Propose(w.Context, amendment))
+	}
+	time.Sleep(time.Second)
+	runRounds(w, round, round)
+}
+
+func TestPauseKeepsTheRollbackCandidates(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 20 * time.Second, Timeout: time.Hour}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 21)
+		runRoundWithAmendment(w, 22, "[settings]\nstate = 'paused'\n")
+		lab := w.Labs[0]
+		candidates, expected := nodetest.Must(lab.ListModels()), nodetest.Must(lab.ReadModel(14))
+		for round := uint64(23); round <= 90; round++ {
+			w.WaitForRound(round)
+		}
+		time.Sleep(time.Second)
+		requireModels(w, lab, candidates...)
+		if !bytes.Equal(nodetest.Must(lab.ReadModel(14)), expected) {
+			t.Error("the model of round 14 has changed")
+		}
+		if rounds := nodetest.Must(lab.ListModels()); len(rounds) > len(candidates)+20 {
+			t.Errorf("the node keeps the models of rounds %v, expected those of paused rounds to expire", rounds)
+		}
+	})
+}
+
+func TestPinSurvivesALostDisk(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: time.Minute, Timeout: time.Hour}, func(t *testing.T, w *nodetest.Network) {
+		const sharedRound, exportedRound = 1, 2
+		w.StartAll()
+		runRounds(w, 1, 2)
+		lab := w.Labs[0]
+		w.Require(w.Labs[1].PinModel(w.Context, sharedRound))
+		expected := [][]byte{sharedRound: nodetest.Must(lab.ReadModel(sharedRound)), exportedRound: nodetest.Must(lab.ReadModel(exportedRound))}
+		var backup bytes.Buffer
+		w.Require(lab.WriteCheckpoint(w.Context, exportedRound, &backup))
+		runRounds(w, 3, 16)
+		lab.Stop()
+		lab.Disk = memoryfs.New()
+		lab.Start()
+		w.WaitUntilAllSign()
+
+		w.Require(lab.PinModel(w.Context, sharedRound))
+		w.RequireErrorIs(lab.PinModel(w.Context, exportedRound), node.ErrPruned)
+		file := backup.Bytes()
+		damaged := slices.Clone(file)
+		damaged[len(damaged)/2] ^= 1
+		for _, invalid := range [][]byte{nil, file[:20], file[:len(file)-1], append(slices.Clone(file), 0), damaged} {
+			w.RequireErrorIs(lab.RestorePin(exportedRound, bytes.NewReader(invalid)), node.ErrInvalidCheckpoint)
+		}
+		w.RequireErrorIs(lab.RestorePin(sharedRound, bytes.NewReader(file)), node.ErrInvalidCheckpoint)
+		if pins := nodetest.Must(lab.ListPinnedModels()); !slices.Equal(pins, []uint64{sharedRound}) {
+			t.Errorf("the pins are %v after invalid files, expected only round %d", pins, sharedRound)
+		}
+		w.Require(lab.UnpinModel(exportedRound))
+		w.Require(lab.RestorePin(exportedRound, bytes.NewReader(file)))
+		w.Require(w.Labs[2].PinModel(w.Context, exportedRound))
+		for _, round := range []uint64{sharedRound, exportedRound} {
+			if !bytes.Equal(nodetest.Must(lab.ReadModel(round)), expected[round]) {
+				t.Errorf("the pinned model of round %d has changed", round)
+			}
+		}
+	})
+}
