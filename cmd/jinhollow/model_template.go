@@ -2,9 +2,11 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,9 +17,6 @@ import (
 )
 
 const publicDirectoryMode = 0o755
-
-// weightFilePattern matches the files of a Hugging Face directory that hold or list the initial weights.
-var weightFilePattern = regexp.MustCompile(`\.(safetensors|bin|pt|pth|ckpt|h5|msgpack|gguf|onnx|ot|tflite)(\.index\.json)?$`)
 
 var privateKeyPattern = regexp.MustCompile(`-----BEGIN [A-Z ]*PRIVATE KEY-----\r?\n`)
 
@@ -33,6 +32,9 @@ func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights
 	byteCount, err = c.writeMergedWeights(filepath.Join(outputDirectory, strings.TrimSuffix(weightName, ".index.json")), weights)
 	if err == nil {
 		err = copyAuxiliaryFiles(c.Template, outputDirectory)
+	}
+	if err == nil {
+		err = declareFloat32(outputDirectory)
 	}
 	if err != nil {
 		return 0, errors.Join(err, os.RemoveAll(outputDirectory))
@@ -63,32 +65,35 @@ func (c *modelExportCommand) writeMergedWeights(path string, weights io.Reader) 
 	return replaceFile(path, merged)
 }
 
-// copyAuxiliaryFiles copies the configuration and the tokenizer. It follows links, of which a Hugging Face cache consists.
+// copyAuxiliaryFiles copies the configuration, the tokenizer and the code.
 func copyAuxiliaryFiles(templateDirectory, outputDirectory string) error {
-	entries, err := os.ReadDir(templateDirectory)
+	names, err := huggingface.ListAuxiliaryFiles(templateDirectory)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		path := filepath.Join(templateDirectory, entry.Name())
-		info, err := os.Stat(path)
-		if err != nil {
+	for _, name := range names {
+		outputPath := filepath.Join(outputDirectory, name)
+		if err := os.MkdirAll(filepath.Dir(outputPath), publicDirectoryMode); err != nil {
 			return err
 		}
-		if info.IsDir() && entry.Name() == huggingface.ChatTemplateDirectory {
-			subdirectory := filepath.Join(outputDirectory, entry.Name())
-			if err := errors.Join(os.Mkdir(subdirectory, publicDirectoryMode), copyAuxiliaryFiles(path, subdirectory)); err != nil {
-				return err
-			}
-		}
-		if !info.Mode().IsRegular() || weightFilePattern.MatchString(entry.Name()) {
-			continue
-		}
-		if err := copyUnlessSecret(path, filepath.Join(outputDirectory, entry.Name())); err != nil {
+		if err := copyUnlessSecret(filepath.Join(templateDirectory, name), outputPath); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// declareFloat32 edits the exported config.json, by whose dtype from_pretrained would round the certified weights.
+func declareFloat32(outputDirectory string) error {
+	path := filepath.Join(outputDirectory, "config.json")
+	config, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) { // An adapter has none.
+		return nil
+	}
+	if err == nil {
+		_, err = replaceFile(path, bytes.NewReader(huggingface.DeclareFloat32(config)))
+	}
+	return err
 }
 
 // copyUnlessSecret skips a private key or an API token, because an export is meant to be shared.

@@ -3,8 +3,6 @@ package huggingface
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,21 +31,27 @@ var (
 	// vocabularyPattern matches the files of particular tokenizers, such as Mistral's and Marian's.
 	vocabularyPattern = regexp.MustCompile(`^(tekken.*\.json|tokenizer\.model\.v\w+|[^/]*\.(spm|tokenizer)|(spm(_char)?|tiktoken)\.model|bpe\.codes|dict\.txt|` +
 		`(byte_maps|emoji|normalizer|(entity|target)_vocab|vocab-(src|tgt)|word_(pronunciation|shape))\.json)$`)
-	// laterPatterns match the files that the recipes of earlier releases lack, newest first.
-	laterPatterns = []*regexp.Regexp{vocabularyPattern, chatTemplatePattern}
-	// tokenizerPattern also matches the code of a model with trust_remote_code.
+	// tokenizerPattern also matches the main code files of a model with trust_remote_code.
 	tokenizerPattern = regexp.MustCompile(`^(tokenizer.*\.(json|model)|vocab\.(json|txt)|merges\.txt|(special_tokens_map|added_tokens|(pre)?processor_config)\.json|` +
 		`chat_template\.(jinja|json)|.*\.tiktoken|.*(piece|bpe)\.model|(modeling|configuration|tokenization)_.*\.py)$|` +
 		chatTemplatePattern.String() + `|` + vocabularyPattern.String())
+	// weightPattern matches the weight files that need no index.
 	weightPattern = regexp.MustCompile(`^model(-\d+-of-\d+)?\.safetensors$`)
 )
+
+// isImportedCode reports whether name is a code file that the recipes up to release 0.4.0 lack.
+func isImportedCode(name string) bool { return isCode(name) && !tokenizerPattern.MatchString(name) }
+
+// laterFiles match the files that the recipes of earlier releases lack, newest first.
+var laterFiles = []func(name string) bool{isImportedCode, vocabularyPattern.MatchString, chatTemplatePattern.MatchString}
 
 // Commitment is the value of the key "huggingface" in a JSON recipe.
 type Commitment struct {
 	// Config and AdapterConfig are config.json and adapter_config.json, without paths.
 	Config        map[string]any `json:"config,omitempty"`
 	AdapterConfig map[string]any `json:"adapter_config,omitempty"`
-	// Files holds the SHA-256 of the tokenizer's files by name. For a base model it holds that of the weight files.
+	// Files holds the SHA-256 of the tokenizer's files and of the code by name. For a base model it also holds that of the
+	// weight files, and the tokenizer's only if the adapter has none.
 	Files map[string]string `json:"files,omitempty"`
 	// BaseModel is the frozen model of an adapter.
 	BaseModel *Commitment `json:"base_model,omitempty"`
@@ -60,7 +64,7 @@ type recipe struct {
 // ReadCommitment returns nil if directory is no directory with a configuration. baseDirectory defaults to the one that
 // an adapter's configuration names; if there is none, BaseModel is nil.
 func ReadCommitment(directory, baseDirectory string) (*Commitment, error) {
-	commitment, err := readDirectory(directory, tokenizerPattern)
+	commitment, err := readDirectory(directory, tokenizerPattern.MatchString)
 	if commitment == nil || commitment.AdapterConfig == nil {
 		if err == nil && baseDirectory != "" {
 			err = fmt.Errorf("%s has no adapter_config.json, so it has no base model", directory)
@@ -73,24 +77,24 @@ func ReadCommitment(directory, baseDirectory string) (*Commitment, error) {
 	if !isRequired {
 		baseDirectory = namedDirectory
 	}
-	if commitment.BaseModel, err = readDirectory(baseDirectory, weightPattern); err != nil {
+	weightNames, err := listWeightFiles(baseDirectory)
+	if err == nil && len(weightNames) > 0 {
+		hasTokenizer := commitment.hasTokenizer()
+		isTokenizerFile := func(name string) bool { return !hasTokenizer && tokenizerPattern.MatchString(name) }
+		commitment.BaseModel, err = readDirectory(baseDirectory, isTokenizerFile, weightNames...)
+	}
+	if err == nil && commitment.BaseModel == nil && isRequired {
+		err = fmt.Errorf("base model %s is not a directory with config.json and model.safetensors or its shards", baseDirectory)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if commitment.BaseModel == nil || len(commitment.BaseModel.Files) == 0 {
-		if commitment.BaseModel = nil; isRequired {
-			return nil, fmt.Errorf("base model %s is not a directory with config.json and model.safetensors or its shards", baseDirectory)
-		}
-		return commitment, nil
-	}
-	// Vocabulary files do not count, so that the commitment still includes that of an earlier release.
-	if len(commitment.Files) == commitment.countFiles(vocabularyPattern) {
-		tokenizerFiles, err := hashFiles(baseDirectory, tokenizerPattern)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(commitment.BaseModel.Files, tokenizerFiles)
-	}
 	return commitment, nil
+}
+
+// hasTokenizer ignores the files that later releases added, so that the commitment still includes that of an earlier one.
+func (c *Commitment) hasTokenizer() bool {
+	return len(c.Files) > c.countFiles(vocabularyPattern.MatchString)+c.countFiles(isImportedCode)
 }
 
 // EncodeRecipe returns the same bytes for equal commitments.
@@ -105,22 +109,37 @@ func (c *Commitment) FindRecipe(recipeHash signing.Hash) ([]byte, error) {
 		if recipe, err := c.EncodeRecipe(); err != nil || signing.Sum(recipe) == recipeHash {
 			return recipe, err
 		}
-		if index == len(laterPatterns) {
+		if index == len(laterFiles) {
 			return nil, nil
 		}
-		c.omitFiles(laterPatterns[index])
+		c.omitFiles(laterFiles[index])
+		c.omitLaterBaseFiles()
 	}
 }
 
-func (c *Commitment) omitFiles(pattern *regexp.Regexp) {
+// omitLaterBaseFiles removes what the recipes up to release 0.4.0 lack of a base model: shards of other names, and its
+// code if the adapter has a tokenizer.
+func (c *Commitment) omitLaterBaseFiles() {
+	if c.BaseModel == nil {
+		return
+	}
+	c.BaseModel.omitFiles(func(name string) bool {
+		return !weightPattern.MatchString(name) && (c.hasTokenizer() || !tokenizerPattern.MatchString(name))
+	})
+	if c.BaseModel.countFiles(weightPattern.MatchString) == 0 {
+		c.BaseModel = nil
+	}
+}
+
+func (c *Commitment) omitFiles(isOmitted func(name string) bool) {
 	for ; c != nil; c = c.BaseModel {
-		maps.DeleteFunc(c.Files, func(name, _ string) bool { return pattern.MatchString(name) })
+		maps.DeleteFunc(c.Files, func(name, _ string) bool { return isOmitted(name) })
 	}
 }
 
-func (c *Commitment) countFiles(pattern *regexp.Regexp) (fileCount int) {
+func (c *Commitment) countFiles(isCounted func(name string) bool) (fileCount int) {
 	for name := range c.Files {
-		if pattern.MatchString(name) {
+		if isCounted(name) {
 			fileCount++
 		}
 	}
@@ -134,7 +153,7 @@ func CheckDirectory(encodedRecipe []byte, directory string) error {
 	if decodeJSON(encodedRecipe, &decoded) != nil || decoded.Commitment == nil {
 		return nil
 	}
-	actual, err := readDirectory(directory, tokenizerPattern)
+	actual, err := readDirectory(directory, tokenizerPattern.MatchString)
 	if err != nil {
 		return err
 	}
@@ -143,11 +162,14 @@ func CheckDirectory(encodedRecipe []byte, directory string) error {
 	}
 	delete(actual.AdapterConfig, baseModelKey)
 	expected := decoded.Commitment
-	for _, pattern := range laterPatterns {
-		if expected.countFiles(pattern) == 0 {
-			actual.omitFiles(pattern)
+	for _, isLater := range laterFiles {
+		if expected.countFiles(isLater) == 0 {
+			actual.omitFiles(isLater)
 		}
 	}
+	// An export has another dtype than its template.
+	deleteDataTypes(actual.Config)
+	deleteDataTypes(expected.Config)
 	names := slices.Concat(listDifferences("config.json: ", actual.Config, expected.Config),
 		listDifferences("adapter_config.json: ", actual.AdapterConfig, expected.AdapterConfig), listDifferences("", actual.Files, expected.Files))
 	if len(names) > 0 {
@@ -166,7 +188,8 @@ func listDifferences[V any](prefix string, actual, expected map[string]V) (names
 	return slices.Compact(names)
 }
 
-func readDirectory(directory string, pattern *regexp.Regexp) (commitment *Commitment, err error) {
+// readDirectory commits to the configurations, the code, the files that isSelected matches, and requiredNames.
+func readDirectory(directory string, isSelected func(name string) bool, requiredNames ...string) (commitment *Commitment, err error) {
 	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
 		return nil, nil
 	}
@@ -180,7 +203,12 @@ func readDirectory(directory string, pattern *regexp.Regexp) (commitment *Commit
 	if commitment.Config == nil && commitment.AdapterConfig == nil {
 		return nil, nil
 	}
-	if commitment.Files, err = hashFiles(directory, pattern); err != nil {
+	names, err := ListAuxiliaryFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !isCode(name) && !isSelected(name) })
+	if commitment.Files, err = hashFiles(directory, append(names, requiredNames...)); err != nil {
 		return nil, err
 	}
 	return commitment, nil
@@ -196,20 +224,25 @@ func readConfig(path string) (config map[string]any, err error) {
 		return nil, nil
 	}
 	if err == nil {
-		// Transformers 5 writes such a number in this form.
-		content = nonFinitePattern.ReplaceAllFunc(genesis.NormalizeText(content), func(match []byte) []byte {
-			if match[0] == '"' {
-				return match
-			}
-			return fmt.Appendf(nil, `{"__float__":"%s"}`, match)
-		})
-		err = decodeJSON(content, &config)
+		config, err = decodeConfig(content)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	delete(config, "_name_or_path")
 	return config, nil
+}
+
+func decodeConfig(content []byte) (config map[string]any, _ error) {
+	// Transformers 5 writes such a number in this form.
+	content = nonFinitePattern.ReplaceAllFunc(genesis.NormalizeText(content), func(match []byte) []byte {
+		if match[0] == '"' {
+			return match
+		}
+		return fmt.Appendf(nil, `{"__float__":"%s"}`, match)
+	})
+	err := decodeJSON(content, &config)
+	return config, err
 }
 
 // decodeJSON keeps the text of numbers, because Transformers distinguishes 1 from 1.0.
@@ -223,40 +256,4 @@ func decodeJSON(content []byte, target any) error {
 		return fmt.Errorf("unexpected text after byte %d", decoder.InputOffset())
 	}
 	return nil
-}
-
-// hashFiles follows links, of which a Hugging Face cache consists.
-func hashFiles(directory string, pattern *regexp.Regexp) (map[string]string, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return nil, err
-	}
-	names, err := fs.Glob(os.DirFS(directory), ChatTemplateDirectory+"/*")
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	hashes := map[string]string{}
-	for _, name := range names {
-		path := filepath.Join(directory, name)
-		if !pattern.MatchString(name) {
-			continue
-		}
-		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-			continue
-		}
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		hash := sha256.New()
-		_, err = io.Copy(hash, file)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, err
-		}
-		hashes[name] = hex.EncodeToString(hash.Sum(nil))
-	}
-	return hashes, nil
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -117,15 +116,92 @@ func FuzzDirectoryMatchesOwnRecipe(f *testing.F) {
 
 // See journal/bugs/bug-recipe-omits-imported-code.md.
 func TestRecipeCommitsToImportedCode(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected a difference in layers.py", func(t *testing.T) {
+	for module, imported := range map[string]string{"modeling_custom": "layers.py", "source/model": "source/layers.py"} {
 		files := map[string]string{
-			"config.json":        `{"auto_map": {"AutoModel": "modeling_custom.Model"}}`,
-			"modeling_custom.py": "from .layers import SIGN", "layers.py": "SIGN = 1",
+			"config.json":  fmt.Sprintf(`{"auto_map": {"AutoModel": "%s.Model", "AutoConfig": "../outside.Config"}}`, module),
+			module + ".py": "from .layers import SIGN", imported: "SIGN = 1", "checkpoint-1/layers.py": "",
 		}
 		recipe := buildRecipe(t, createDirectory(t, files))
-		files["layers.py"] = "SIGN = -1"
-		if err := CheckDirectory([]byte(recipe), createDirectory(t, files)); err == nil {
-			t.Error("got no error, expected a difference in layers.py")
+		delete(files, "checkpoint-1/layers.py")
+		files[imported] = "SIGN = -1"
+		changed := createDirectory(t, files)
+		delete(files, imported)
+		files["other.py"] = ""
+		for directory, expected := range map[string]string{changed: fmt.Sprintf("[%q]", imported), createDirectory(t, files): imported} {
+			if err := CheckDirectory([]byte(recipe), directory); !strings.Contains(fmt.Sprint(err), expected) {
+				t.Errorf("error is %v, expected a difference in %s", err, expected)
+			}
 		}
-	})
+	}
+}
+
+func TestAdapterRecipeCommitsToEveryShardAndToTheBaseCode(t *testing.T) {
+	const shard = "model.safetensors-00001-of-00001.safetensors" // As in Qwen3.5.
+	baseFiles := map[string]string{
+		"config.json": "{}", shard: "weights", "modeling_custom.py": "", "layers.py": "",
+		"model.safetensors.index.json": fmt.Sprintf(`{"weight_map": {"a": %q, "b": %[1]q}}`, shard),
+	}
+	createAdapter := func() string {
+		return createDirectory(t, map[string]string{"adapter_config.json": fmt.Sprintf(`{%q: %q}`, baseModelKey, createDirectory(t, baseFiles)), "vocab.txt": "a"})
+	}
+	for _, name := range []string{shard, "modeling_custom.py", "layers.py"} {
+		if recipe := buildRecipe(t, createAdapter()); !strings.Contains(recipe, name) {
+			t.Errorf("the recipe lacks %s:\n%s", name, recipe)
+		}
+	}
+	delete(baseFiles, shard)
+	if _, err := ReadCommitment(createAdapter(), ""); !strings.Contains(fmt.Sprint(err), shard) {
+		t.Errorf("error is %v, expected one that names the missing shard", err)
+	}
+}
+
+// The expected recipes are those that release 0.4.0 derives.
+func TestFindRecipeWithoutCodeAndShards(t *testing.T) {
+	const emptyHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	for _, test := range []struct{ adapterFiles, baseFiles, expectedAdapterFiles, expectedBaseFiles []string }{
+		{[]string{"train.py"}, []string{"model.safetensors", "vocab.txt", "modeling_a.py", "layers.py"}, nil, []string{"model.safetensors", "vocab.txt", "modeling_a.py"}},
+		{[]string{"vocab.txt"}, []string{"model.safetensors", "vocab.txt", "modeling_a.py"}, []string{"vocab.txt"}, []string{"model.safetensors"}},
+		{nil, []string{"shard", "vocab.txt"}, nil, nil},
+	} {
+		listFiles := func(names []string, content string) map[string]string {
+			files := map[string]string{}
+			for _, name := range names {
+				files[name] = content
+			}
+			return files
+		}
+		baseFiles, adapterFiles := listFiles(test.baseFiles, ""), listFiles(test.adapterFiles, "")
+		baseFiles["config.json"], baseFiles["model.safetensors.index.json"] = "{}", fmt.Sprintf(`{"weight_map": {"a": %q}}`, test.baseFiles[0])
+		adapterFiles["adapter_config.json"] = fmt.Sprintf(`{%q: %q}`, baseModelKey, createDirectory(t, baseFiles))
+		earlier := &Commitment{Files: listFiles(test.expectedAdapterFiles, emptyHash)}
+		if test.expectedBaseFiles != nil {
+			earlier.BaseModel = &Commitment{Files: listFiles(test.expectedBaseFiles, emptyHash)}
+		}
+		expected, _ := earlier.EncodeRecipe()
+		commitment, err := ReadCommitment(createDirectory(t, adapterFiles), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := commitment.FindRecipe(signing.Sum(expected)); actual == nil {
+			t.Errorf("%+v: no recipe is found (error: %v)", test, err)
+		}
+	}
+}
+
+func TestExportedConfigurationDeclaresFloat32(t *testing.T) {
+	for config, expected := range map[string]string{
+		`{"dtype": "bfloat16", "text_config": {"torch_dtype":"float16"}, "compute_dtype": "float16"}`: `{"dtype": "float32", "text_config": {"torch_dtype":"float32"}, "compute_dtype": "float16"}`,
+		`{"torch_dtype": "bfloat16", "limit": NaN}`:                                                   `{"torch_dtype": "float32", "limit": NaN}`,
+		`{"dtype": null}`: `{"dtype": "float32"}`, `{"dtype": "float64"}`: `{"dtype": "float64"}`,
+		`{"a": 1}`: `{"dtype": "float32","a": 1}`, `{}`: `{"dtype": "float32"}`,
+	} {
+		actual := string(DeclareFloat32([]byte(config)))
+		if actual != expected {
+			t.Errorf("%s becomes %s, expected %s", config, actual, expected)
+		}
+		recipe := buildRecipe(t, createDirectory(t, map[string]string{"config.json": config}))
+		if err := CheckDirectory([]byte(recipe), createDirectory(t, map[string]string{"config.json": actual})); err != nil {
+			t.Errorf("the recipe refuses the export of %s: %v", config, err)
+		}
+	}
 }
