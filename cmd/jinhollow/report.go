@@ -37,6 +37,8 @@ func (f reportFlags) printReport(report *history.Report, progress io.Writer) err
 	case len(report.Violations) > 0:
 	case !report.HasAcceptedUpdate():
 		fmt.Fprintf(&verdict, "no update was accepted in %d rounds\n", len(report.Rounds))
+	case !report.HasModelMoved():
+		fmt.Fprintf(&verdict, "the model did not move in %d rounds, because too few updates were accepted; no promise violated\n", len(report.Rounds))
 	default:
 		fmt.Fprintf(&verdict, "ok: %d rounds, no promise violated, %d models recomputed independently\n", len(report.Rounds), report.RecomputedRounds)
 	}

@@ -73,16 +73,35 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 	return tensors, state, err
 }
 
-// ReadCheckpointFile reads what WriteCheckpointFile wrote, under a protocol version up to version.
-func ReadCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State, error) {
+func readDescriptionLength(reader io.Reader) (uint32, error) {
 	var prefix [checkpointFilePrefix]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
-		return nil, nil, fmt.Errorf("read the start of the checkpoint file: %w", err)
+		return 0, fmt.Errorf("read the start of the checkpoint file: %w", err)
 	}
 	if !bytes.HasPrefix(prefix[:], []byte(checkpointFileMagic)) {
-		return nil, nil, errors.New("not a checkpoint file, such as model export --checkpoint writes")
+		return 0, errors.New("not a checkpoint file, such as model export --checkpoint writes")
 	}
-	length := binary.LittleEndian.Uint32(prefix[len(checkpointFileMagic):])
+	return binary.LittleEndian.Uint32(prefix[len(checkpointFileMagic):]), nil
+}
+
+// SkipCheckpointDescription advances reader from the start of a checkpoint file to its checkpoint.
+func SkipCheckpointDescription(reader io.Reader) error {
+	length, err := readDescriptionLength(reader)
+	if err != nil {
+		return err
+	}
+	if _, err := io.CopyN(io.Discard, reader, int64(length)); err != nil {
+		return fmt.Errorf("checkpoint file description of %d bytes: %w", length, err)
+	}
+	return nil
+}
+
+// ReadCheckpointFile reads what WriteCheckpointFile wrote, under a protocol version up to version.
+func ReadCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State, error) {
+	length, err := readDescriptionLength(reader)
+	if err != nil {
+		return nil, nil, err
+	}
 	encoded, err := io.ReadAll(io.LimitReader(reader, int64(min(length, maxCheckpointDescription))))
 	var description checkpointDescription
 	if err == nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -72,7 +73,10 @@ func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
 	if head := n.chain.GetHead(); rollback.Round < head.CertifiedRound && head.GetConfig(head.CertifiedRound).Settings.FormatVersion() != head.Config.Settings.FormatVersion() {
 		return fmt.Errorf("%w: round %d converts the model to the new checkpoint format; repeat the rollback after that round", ErrInvalidChange, head.CertifiedRound+1)
 	}
-	if err := n.models.Pin(ctx, rollback.Round); err != nil {
+	if err = n.models.Pin(ctx, rollback.Round); errors.Is(err, ErrPruned) { // A peer may still pin it, so the approval can be repeated.
+		err = fmt.Errorf("%w: %v", ErrModelUnavailable, err)
+	}
+	if err != nil {
 		return fmt.Errorf("a node approves a rollback only if it stores the checkpoint: %w", err)
 	}
 	return nil

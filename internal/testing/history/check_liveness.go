@@ -167,7 +167,9 @@ func isAccepted(entry certificate.DecisionEntry) bool {
 
 // HasAcceptedUpdate reports whether any round accepted an update.
 func (r *Report) HasAcceptedUpdate() bool {
-	return slices.ContainsFunc(r.Rounds, func(round RoundReport) bool { return slices.ContainsFunc(round.Decisions, isAccepted) })
+	return slices.ContainsFunc(r.Rounds, func(round RoundReport) bool {
+		return slices.ContainsFunc(round.Decisions, func(entry DecisionReport) bool { return isAccepted(entry.DecisionEntry) })
+	})
 }
 
 // checkAnyAcceptance fails a run that trained nothing. checkAcceptance passes it if every update was late.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -146,10 +147,25 @@ func (c *checker) checkEquivocators() {
 
 // isPunishedSoon also returns true if the run ended before the punishment was due.
 func (c *checker) isPunishedSoon(node int, round uint64) bool {
-	for number := round; number <= round+evidenceDelayRounds; number++ {
+	for number, lastRound := round, c.findExposureRound(node, round)+evidenceDelayRounds; number <= lastRound; number++ {
 		if outcome := c.findOutcome(number, node); outcome == "" || outcome == "equivocation" || outcome == "banned" {
 			return true
 		}
 	}
 	return false
+}
+
+// findExposureRound returns the first round in which other nodes could hold both headers that node signed for round.
+// That is a later one only if the node was disconnected before it had sent the second.
+func (c *checker) findExposureRound(node int, round uint64) uint64 {
+	steps := c.rounds[round].nodes[node]
+	signingTime := steps.publishes[1].Time
+	returnTime := c.nodes[node].disconnections.findLastEnd(cmp.Or(steps.open, signingTime), signingTime.add(observationSlack))
+	for next := c.rounds[round+1]; next != nil; next = c.rounds[round+1] {
+		if opening := c.getMilestones(next).open; opening == 0 || opening > returnTime {
+			break
+		}
+		round++
+	}
+	return round
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -225,6 +226,26 @@ func TestReportFigures(t *testing.T) {
 	} {
 		if test.actual != test.expected {
 			t.Errorf("%s is %v, expected %v", name, test.actual, test.expected)
+		}
+	}
+}
+
+// An equivocator that is frozen can send its second header only after it wakes.
+func TestPunishmentIsDueTwoRoundsAfterAnEquivocatorReturns(t *testing.T) {
+	const scenarioText = "[[adversary]]\nkind = 'equivocate'\nnodes = '5'\nrounds = '1'\n[[fault]]\nkind = 'pause'\nnodes = '5'\nround = 2\nduration = '1s'\n"
+	for _, test := range []struct {
+		start, end Time
+		isDue      bool
+	}{
+		{getTestTime(1, 7), getTestTime(3, 1), false},
+		{getTestTime(1, 7), getTestTime(2, 1), true},
+		{getTestTime(1, 9), getTestTime(3, 1), true}, // The second header was sent before.
+	} {
+		run := newTestRun(t, scenarioText, testEdits{})
+		run.addSecondPublish(5, 1)
+		run.addFault(test.start, test.end, 5)
+		if violations := run.buildReport().Violations; strings.Contains(fmt.Sprint(violations), "was not punished") != test.isDue {
+			t.Errorf("%+v: the violations are %v", test, violations)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/signing"
@@ -29,6 +30,7 @@ type Report struct {
 type RoundReport struct {
 	Round          uint64       `json:"round"`
 	ModelHash      signing.Hash `json:"model_hash"`
+	ModelMoved     bool         `json:"model_moved"`
 	ValidationLoss *float64     `json:"validation_loss"`
 	UpdateBytes    int          `json:"update_bytes"`
 	EventCount     int          `json:"event_count"`
@@ -68,8 +70,19 @@ type RoundReport struct {
 	OpenFileCount             Distribution `json:"open_file_count"`
 	DiskBytes                 Distribution `json:"disk_bytes"`
 
-	Timeline  []TimelineRow               `json:"timeline"`
-	Decisions []certificate.DecisionEntry `json:"decisions"`
+	Timeline  []TimelineRow    `json:"timeline"`
+	Decisions []DecisionReport `json:"decisions"`
+}
+
+// DecisionReport is one lab's entry in a round's table, with its credit in the ledger.
+type DecisionReport struct {
+	certificate.DecisionEntry
+	Credit uint64 `json:"credit"`
+}
+
+// HasModelMoved reports whether any round took a step.
+func (r *Report) HasModelMoved() bool {
+	return slices.ContainsFunc(r.Rounds, func(round RoundReport) bool { return round.ModelMoved })
 }
 
 // FaultReport describes one occurrence of a fault.
@@ -139,7 +152,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	m := h.getMilestones(round)
 	account := h.accountForLabs(round)
 	report := RoundReport{
-		Round: number, ValidationLoss: round.loss, Decisions: h.listDecisions(number),
+		Round: number, ValidationLoss: round.loss,
 		TimelyHonestCount: account.countTimelyLabs(), TimelyHonestAcceptedCount: len(account.labs[LabAccepted]),
 		HonestLabs: map[string]scenario.Set{}, DeadlineShiftSeconds: h.measureDeadlineShift(round),
 	}
@@ -150,11 +163,9 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	if m.open != 0 && m.expiry != 0 {
 		report.DeadlineSeconds = m.expiry.secondsSince(m.open)
 	}
-	if round.document != nil && round.document.ModelHash != nil {
-		report.ModelHash = *round.document.ModelHash
-	}
+	h.addOutcome(&report, round.document)
 	// Nodes cut before the deadline only when every lab has a header.
-	report.WaitedForDeadline = slices.ContainsFunc(report.Decisions, func(entry certificate.DecisionEntry) bool { return entry.Reason == "missing" })
+	report.WaitedForDeadline = slices.ContainsFunc(report.Decisions, func(entry DecisionReport) bool { return entry.Reason == "missing" })
 	syncStart := cmp.Or(account.lastPublish, m.deadline)
 	if report.WaitedForDeadline {
 		report.DeadlineWaitSeconds = max(0, m.deadline.secondsSince(syncStart))
@@ -165,7 +176,8 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	samples := sampleSet{}
 	var measured []*nodeRound
 	for node, steps := range round.nodes {
-		if !h.scenario.IsHonest(node, number) {
+		// A lab that is added later also reports the round, when it catches up.
+		if !h.scenario.IsHonest(node, number) || !config.IsActive(genesis.Participant(node)) {
 			continue
 		}
 		report.EventCount = max(report.EventCount, steps.eventCount)
@@ -211,6 +223,22 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	report.Timeline = buildTimeline(measured, syncStart)
 	samples.fillDistributions()
 	return report
+}
+
+// addOutcome adds the certified fields. document may be nil.
+func (h *History) addOutcome(report *RoundReport, document *certificate.RoundDocument) {
+	config := h.GetConfig(report.Round)
+	isUnknown := func(entry certificate.DecisionEntry) bool { return int(entry.Participant) >= len(config.Members) }
+	if document == nil || slices.ContainsFunc(document.Decisions, isUnknown) { // checkDocument reports that.
+		return
+	}
+	if document.ModelHash != nil {
+		report.ModelHash = *document.ModelHash
+	}
+	report.ModelMoved = ledger.NewEffect(config, *document, nil).ModelMoved
+	for _, entry := range ledger.ListEntries(config, *document) {
+		report.Decisions = append(report.Decisions, DecisionReport{entry.DecisionEntry, entry.Credit})
+	}
 }
 
 // findNetworkStart returns when node was first up and connected to a quorum.

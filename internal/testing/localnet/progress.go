@@ -197,6 +197,9 @@ func formatRound(report history.RoundReport, hasSyncTime bool) string {
 		fields = append(fields, fmt.Sprintf("sync %.2fs", report.SyncSeconds.P99))
 	}
 	fields = append(fields, fmt.Sprintf("model %.12s", report.ModelHash), fmt.Sprintf("accepted %d/%d", acceptedCount, len(report.Decisions)))
+	if !report.ModelMoved && !report.ModelHash.IsZero() {
+		fields = append(fields, "no step")
+	}
 	var exclusions []string
 	for _, reason := range slices.Sorted(maps.Keys(excludedLabs)) {
 		labs := scenario.FormatIndexes(excludedLabs[reason])

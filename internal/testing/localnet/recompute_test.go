@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/parallel"
@@ -41,7 +40,7 @@ func TestRecomputeReportedModels(t *testing.T) {
 	layout := codec.NewConfigLayout(&genesis.Config{Settings: s.Genesis, Model: genesis.Model{Tensors: recipe.ListTensors()}}, *recomputedStripes)
 	naive := reference.New(recipe.ListTensors(), recipe.BuildInitialWeights())
 	for _, round := range report.Rounds {
-		accepted := slices.DeleteFunc(round.Decisions, func(entry certificate.DecisionEntry) bool { return entry.Reason != "" })
+		accepted := slices.DeleteFunc(round.Decisions, func(entry history.DecisionReport) bool { return entry.Reason != "" })
 		updates := make([]reference.Update, len(accepted))
 		parallel.ForEach(len(accepted), func(index int) {
 			values, err := trainer.NewSyntheticProducer(recipe, accepted[index].Participant)(t.Context(), trainer.Task{Round: round.Round})

@@ -157,6 +157,9 @@ func (d *drawnScenario) addAdversary(kind string, nodes []int) {
 
 func (d *drawnScenario) addScopedAdversary(kind string, nodes []int, scope attackScope) {
 	d.attackKinds = append(d.attackKinds, kind)
+	if kind == byzantine.Frame && scope.victimsLine != "" { // It forges events, so it needs a victim among the other full nodes.
+		scope.victimsLine = fmt.Sprintf("victims = '%d of full'\n", len(nodes)+1)
+	}
 	d.honestLabs = slices.DeleteFunc(d.honestLabs, func(lab int) bool { return slices.Contains(nodes, lab) })
 	fmt.Fprintf(&d.attacks, "[[adversary]]\nkind = '%s'\nnodes = '%s'\nrounds = '%s'\n%s",
 		kind, formatNodes(nodes), scope.rounds, scope.victimsLine)

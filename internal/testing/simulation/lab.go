@@ -27,7 +27,10 @@ func (n *node) publish(round uint64, quality quality, handleResult func(error)) 
 		return
 	}
 	if n.storage.head.GetDecidedRound() >= round {
-		handleResult(replica.ErrLate)
+		// An earlier process may have published the update.
+		if table := mustRead(n.storage.GetDecision(round)).Table; int(n.id) >= len(table) || table[n.id].Kind == certificate.Missing {
+			handleResult(replica.ErrLate)
+		}
 		return
 	}
 	retry := func() { n.host.After(publishRetryInterval, func() { n.publish(round, quality, handleResult) }) }
@@ -37,7 +40,10 @@ func (n *node) publish(round uint64, quality quality, handleResult func(error)) 
 	}
 	own := n.newPayload(round, n.id, quality)
 	n.chunks.storeOwn(own.ID, func() {
-		if _, err := n.replica.Publish(n.Now(), round, own.Key, certificate.Claims{}); errors.Is(err, replica.ErrNotSigning) {
+		// Like node.Node, it looks for its own header before it looks at the deadline.
+		if header := n.replica.GetOwnHeader(); header != nil && header.Round == round && errors.Is(n.replica.CheckPublication(n.Now(), round), replica.ErrLate) {
+			handleResult(replica.ErrAlreadyPublished)
+		} else if _, err := n.replica.Publish(n.Now(), round, own.Key, certificate.Claims{}); errors.Is(err, replica.ErrNotSigning) {
 			retry()
 		} else {
 			handleResult(err)

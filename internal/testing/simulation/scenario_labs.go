@@ -15,6 +15,12 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
+// training is a lab's work on the update of a round whose publish time counts from the opening.
+type training struct {
+	round   uint64
+	endTime time.Duration
+}
+
 // driveLab is the trainer of a scenario's node, with its lab adversaries.
 func (r *scenarioRun) driveLab(n *node, event replica.Event) {
 	switch round := event.Round; {
@@ -44,7 +50,11 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 	case schedule.BeforeDeadline != 0:
 		n.runBeforeDeadline(func() time.Duration { return schedule.BeforeDeadline }, publishAfterDelay)
 	default:
-		publishAfterDelay()
+		// The trainer outlives a restart of its node, which opens the round again.
+		if r.trainings[n.id].round != round {
+			r.trainings[n.id] = training{round, n.Now() + schedule.Delay}
+		}
+		n.host.After(max(r.trainings[n.id].endTime-n.Now(), 0), func() { r.publishUpdate(n, round) })
 	}
 }
 

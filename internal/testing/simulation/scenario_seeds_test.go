@@ -174,7 +174,16 @@ func TestScenarioSeedReplaysExactly(t *testing.T) {
 
 // See journal/bugs/bug-drawn-faults-never-act.md.
 func TestDrawnFaultsAndAdversariesAct(t *testing.T) {
-	for _, seed := range []uint64{466, 805, 3049, 4636, 5191} {
+	for _, seed := range []uint64{466, 805, 3049, 4636, 5191, 30495} {
+		if _, err := drawScenario(seed, 0).check(t.Context(), nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// See journal/bugs/bug-simulated-trainer-restarts.md.
+func TestSimulatedTrainerOutlivesARestartOfItsNode(t *testing.T) {
+	for _, seed := range []uint64{5294, 20498} {
 		if _, err := drawScenario(seed, 0).check(t.Context(), nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
