@@ -10,7 +10,7 @@ import (
 )
 
 // Change is a proposed genesis.Amendment with the full nodes' approvals so far.
-// It applies to one Config only, so it expires once any Change takes effect.
+// It applies to the Config with ConfigDigest, and to later ones until a conflicting Change takes effect.
 type Change struct {
 	ConfigDigest signing.Hash `json:"config_digest"`
 	Amendment    string       `json:"amendment"`
@@ -25,19 +25,20 @@ func (c Change) Message(networkID signing.Hash) signing.Message {
 // Digest identifies the proposal, whoever approved it.
 func (c Change) Digest(networkID signing.Hash) signing.Hash { return c.Message(networkID).Digest() }
 
-// VerifyProposal checks that the amendment applies to config and that the approvals so far are valid.
+// CheckAmendment is genesis.Config.CheckProposal for c.
+func (c Change) CheckAmendment(config *genesis.Config) error {
+	return config.CheckProposal(c.ConfigDigest, c.Digest(config.NetworkID), c.Amendment)
+}
+
+// VerifyProposal checks that the amendment applies to config and that the approvals so far are those of its full nodes.
 func (c Change) VerifyProposal(config *genesis.Config) error {
-	if c.ConfigDigest != config.Digest {
-		return fmt.Errorf("the change amends config %s, but config %s is in force", c.ConfigDigest, config.Digest)
-	}
 	if !utf8.ValidString(c.Amendment) {
 		return fmt.Errorf("the amendment %.40q is not UTF-8", c.Amendment)
 	}
 	if err := c.Approvals.VerifySignatures(config, c.Message(config.NetworkID)); err != nil {
 		return fmt.Errorf("approvals: %w", err)
 	}
-	_, err := config.Preview(c.Amendment)
-	return err
+	return c.CheckAmendment(config)
 }
 
 // Verify is VerifyProposal, and also requires a quorum of approvals.

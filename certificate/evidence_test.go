@@ -55,7 +55,7 @@ func TestBansExpireAndEvidenceCountsOnce(t *testing.T) {
 	}
 }
 
-func TestChangeNeedsQuorumAndCurrentConfig(t *testing.T) {
+func TestChangeNeedsQuorumAndAConfigWithoutConflict(t *testing.T) {
 	network := testnetwork.New(5, 4)
 	change := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: "remove = [4]"}
 	expectError(t, change.VerifyProposal(network.Config), "")
@@ -65,7 +65,12 @@ func TestChangeNeedsQuorumAndCurrentConfig(t *testing.T) {
 
 	next, err := network.Config.Amend([]byte("[settings]\nban_rounds = 1"), 2)
 	expectError(t, err, "")
-	expectError(t, change.Verify(next), "is in force")
+	expectError(t, change.Verify(next), "")
+	next, err = next.Amend([]byte("unban = [4]"), 3)
+	expectError(t, err, "")
+	expectError(t, change.Verify(next), "also concerns participant 4")
+	unknown := certificate.Change{ConfigDigest: next.Digest, Amendment: change.Amendment}
+	expectError(t, unknown.VerifyProposal(network.Config), "is in force")
 	change.Amendment = "remove = [3]"
 	expectError(t, change.Verify(network.Config), "approvals")
 	change.Approvals = network.Certify(change.Message(network.Config.NetworkID))

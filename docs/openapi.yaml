@@ -204,6 +204,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Proposal"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/proposals/expired:
+    get:
+      operationId: listExpiredProposals
+      summary: The last 32 proposals that another change has ended, oldest first.
+      responses:
+        "200":
+          description: The proposals, each with `expiry_reason`.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Proposal"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/proposals/{digest}/approval:
     put:
       operationId: putApproval
@@ -422,11 +431,12 @@ components:
         proposals:
           type: object
           additionalProperties: false
-          required: [pending_count, unanswered_count, agreed_count]
+          required: [pending_count, unanswered_count, agreed_count, expired_count]
           properties:
             pending_count: {$ref: "#/components/schemas/Count"}
             unanswered_count: {$ref: "#/components/schemas/Count", description: Those that lack a quorum and this full node's approval.}
             agreed_count: {$ref: "#/components/schemas/Count", description: Those that have a quorum and wait for the end of a round.}
+            expired_count: {$ref: "#/components/schemas/Count", description: Those with this full node's approval that another change has ended in the last 64 rounds.}
         waiting_for:
           $ref: "#/components/schemas/Counts"
           description: The full nodes that a stalled round lacks, or else those that the stalled node cannot reach.
@@ -501,6 +511,7 @@ components:
         approvers: {$ref: "#/components/schemas/Counts"}
         quorum: {$ref: "#/components/schemas/Count"}
         warnings: {type: array, items: {type: string}, description: Guarantees that the resulting roster and settings weaken.}
+        expiry_reason: {type: string, description: Why another change has ended the proposal. Untrusted text.}
 
     LedgerPage:
       type: object

@@ -24,6 +24,11 @@ const (
 
 // Amendment describes a change of roster or settings. Full nodes approve its TOML text.
 type Amendment struct {
+	// Description is for the approvers, and has no effect.
+	Description string `toml:"description,omitempty"`
+	// Cancel ends the pending proposals with these digests.
+	Cancel []signing.Hash `toml:"cancel,omitempty"`
+
 	Remove     []Participant    `toml:"remove,omitempty"`
 	Demote     []Participant    `toml:"demote,omitempty"`
 	Promote    []Promotion      `toml:"promote,omitempty"`
@@ -101,7 +106,10 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	if err := cmp.Or(next.amendMembers(amendment), next.Settings.Override(amendment.Settings), named.Override(amendment.Settings)); err != nil {
 		return nil, err
 	}
-	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil
+	if (amendment.Description != "" || len(amendment.Cancel) > 0) && !c.Settings.Has(RuleSurvivingProposals) {
+		return nil, errors.New("description and cancel need protocol_version = 5 to be in force")
+	}
+	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil || len(amendment.Cancel) > 0
 	// An omitted audit threshold of release 0.2.0 is zero here, but setting it to zero was a change there.
 	mayChangeThreshold := !next.Settings.Has(RuleWeights) && amendment.Settings["audit"] != nil
 	if !hasAction && !mayChangeThreshold && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
@@ -129,6 +137,7 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 		return nil, err
 	}
 	next.inheritHolders(c)
+	next.recordChange(c, amendment, text)
 	return next, nil
 }
 

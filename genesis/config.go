@@ -30,6 +30,9 @@ type Config struct {
 	holders          []holderState
 	firstTicketRound uint64
 
+	// recentChanges holds the last changes that have led to this Config, oldest first.
+	recentChanges []*appliedChange
+
 	totalWeight    int
 	creatorIndexes []Creator
 	verifiers      []*signing.Verifier

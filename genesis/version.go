@@ -58,6 +58,8 @@ const (
 	RuleDeclaredTensors Rule = 5
 	// RulePeriodExponent adds the next round's period to the decision statement.
 	RulePeriodExponent Rule = 5
+	// RuleSurvivingProposals keeps a proposal valid across the changes that it does not conflict with, and adds description and cancel.
+	RuleSurvivingProposals Rule = 5
 	// RuleFixedUpdateBits refuses a change of update_bits, after which an old update would have new bytes and be paid again.
 	RuleFixedUpdateBits Rule = 5
 )

@@ -66,7 +66,7 @@ func (c *modelRollbackCommand) approveRollback(ctx context.Context, client *api.
 		return api.Proposal{}, err
 	}
 	for _, proposal := range proposals {
-		// The digest names the configuration, so this fails if the proposal has taken effect meanwhile.
+		// Unlike Propose, this fails if the proposal has taken effect meanwhile.
 		if proposal.Amendment == amendment {
 			return client.Approve(ctx, proposal.Digest)
 		}

@@ -91,6 +91,8 @@ type rosterProposeCommand struct {
 	CapacityMbit map[genesis.Participant]float64 `placeholder:"PARTICIPANT=RATE" help:"Change a full node's download rate in Mbit/s. Repeatable."`
 	Unban        []genesis.Participant           `placeholder:"PARTICIPANT" help:"Lift a lab's ban."`
 	Set          map[string]string               `placeholder:"KEY=VALUE" help:"Change a setting, such as round_period=3m, or state=paused, running or ended. Repeatable."`
+	Cancel       []signing.Hash                  `placeholder:"DIGEST" help:"End a pending proposal."`
+	Description  string                          `placeholder:"TEXT" help:"Tell the approvers why."`
 	clientFlags
 	outputFlags
 }
@@ -127,7 +129,9 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 }
 
 func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
-	amendment := genesis.Amendment{Remove: c.Remove, Demote: c.Demote, Unban: c.Unban, Settings: parseSettingValues(c.Set)}
+	amendment := genesis.Amendment{
+		Description: c.Description, Cancel: c.Cancel, Remove: c.Remove, Demote: c.Demote, Unban: c.Unban, Settings: parseSettingValues(c.Set),
+	}
 	var err error
 	if amendment.Add, err = loadEntries(c.Add); err != nil {
 		return amendment, err
@@ -169,6 +173,7 @@ func encodeAmendment(amendment genesis.Amendment) ([]byte, error) {
 }
 
 type rosterProposalsCommand struct {
+	Expired bool `help:"List the proposals that another change has ended instead, and why."`
 	clientFlags
 	outputFlags
 }
@@ -179,16 +184,31 @@ func (c *rosterProposalsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	warnIfNotCurrent(ctx, client)
-	proposals, err := client.ListProposals(ctx)
+	expired, err := client.ListExpiredProposals(ctx)
 	if err != nil {
 		return err
 	}
+	if c.Expired {
+		return c.printResult(expired, formatProposals(expired, "expired"))
+	}
+	pending, err := client.ListProposals(ctx)
+	if err != nil {
+		return err
+	}
+	text := formatProposals(pending, "pending")
+	if len(expired) > 0 {
+		text += fmt.Sprintf("%d expired; --expired lists them\n", len(expired))
+	}
+	return c.printResult(pending, text)
+}
+
+func formatProposals(proposals []api.Proposal, state string) string {
 	var text strings.Builder
 	for _, proposal := range proposals {
 		fmt.Fprintln(&text, formatProposal(proposal))
 	}
-	fmt.Fprintf(&text, "%d pending\n", len(proposals))
-	return c.printResult(proposals, text.String())
+	fmt.Fprintf(&text, "%d %s\n", len(proposals), state)
+	return text.String()
 }
 
 type rosterApproveCommand struct {
@@ -217,6 +237,9 @@ func formatProposal(proposal api.Proposal) string {
 	for line := range strings.SplitSeq(strings.TrimSpace(proposal.Amendment), "\n") {
 		quoted := fmt.Sprintf("%q", line)
 		fmt.Fprintf(&text, "  | %s\n", quoted[1:len(quoted)-1])
+	}
+	if proposal.ExpiryReason != "" {
+		fmt.Fprintf(&text, "expired: %q\n", proposal.ExpiryReason)
 	}
 	for _, warning := range proposal.Warnings {
 		fmt.Fprintln(&text, "warning:", warning)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"sort"
 	"strings"
@@ -63,6 +64,7 @@ func (c *rosterWeightsCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the last %d rounds: %w", c.Rounds, err)
 	}
 	settings := adviseSettings(rows, network.Settings)
+	fmt.Fprintln(os.Stderr, "warning: the steps are self-reported, and nobody verifies them; a lab that overstates them gains weight and credit")
 	if !c.Propose {
 		return c.printResult(rows, formatWeightAdvice(rows, settings))
 	}

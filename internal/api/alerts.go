@@ -74,6 +74,9 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	if count := status.Proposals.UnansweredCount; count > 0 {
 		addAlert("Proposals that wait for this full node's vote: %d. `jinhollow roster proposals` lists them.", count)
 	}
+	if count := status.Proposals.ExpiredCount; count > 0 {
+		addAlert("Proposals with this full node's approval that another change has ended: %d. `jinhollow roster proposals --expired` says why.", count)
+	}
 	if status.Proposals.AgreedCount > 0 && status.SecondsToDeadline < 1 {
 		addAlert("A proposal has a quorum. It takes effect when a round ends.")
 	} else if status.Proposals.AgreedCount > 0 {

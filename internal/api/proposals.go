@@ -11,6 +11,7 @@ import (
 
 func init() {
 	registerRoute("GET /v1/proposals", (*Server).listProposals)
+	registerRoute("GET /v1/proposals/expired", (*Server).listExpiredProposals)
 	registerRoute("POST /v1/proposals", (*Server).postProposal)
 	registerRoute("PUT /v1/proposals/{digest}/approval", (*Server).putApproval)
 }
@@ -24,7 +25,12 @@ type Proposal struct {
 	Quorum    int                   `json:"quorum"`
 	// Warnings says which guarantees the resulting roster and settings weaken.
 	Warnings []string `json:"warnings,omitempty"`
+	// ExpiryReason is set if another change has ended the proposal. It may quote the amendment.
+	ExpiryReason string `json:"expiry_reason,omitempty"`
 }
+
+// expiryAlertRounds is how long an approver is alerted to an expired proposal.
+const expiryAlertRounds = 64
 
 type proposalRequest struct {
 	Amendment string `json:"amendment"`
@@ -52,6 +58,16 @@ func (s *Server) listProposals(w http.ResponseWriter, _ *http.Request) error {
 	// Known proposals are listed in any case, so that a permanent bad sector does not prevent a vote.
 	if len(proposals) == 0 && readError != nil {
 		return readError
+	}
+	return writeJSON(w, proposals)
+}
+
+func (s *Server) listExpiredProposals(w http.ResponseWriter, _ *http.Request) error {
+	proposals := []Proposal{}
+	for _, expired := range s.node.ListExpiredProposals() {
+		proposal := s.describeChange(expired.Change)
+		proposal.Warnings, proposal.ExpiryReason = nil, expired.Reason
+		proposals = append(proposals, proposal)
 	}
 	return writeJSON(w, proposals)
 }
@@ -84,6 +100,13 @@ func (s *Server) putApproval(w http.ResponseWriter, r *http.Request) error {
 func (c *Client) ListProposals(ctx context.Context) ([]Proposal, error) {
 	var proposals []Proposal
 	err := c.GetJSON(ctx, "/v1/proposals", &proposals)
+	return proposals, err
+}
+
+// ListExpiredProposals returns the most recent proposals that another change has ended, oldest first.
+func (c *Client) ListExpiredProposals(ctx context.Context) ([]Proposal, error) {
+	var proposals []Proposal
+	err := c.GetJSON(ctx, "/v1/proposals/expired", &proposals)
 	return proposals, err
 }
 

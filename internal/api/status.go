@@ -128,6 +128,11 @@ func (s *Server) countProposals(status Status) (counts ProposalCounts) {
 			counts.UnansweredCount++
 		}
 	}
+	for _, expired := range s.node.ListExpiredProposals() {
+		if status.Round < expired.Round+expiryAlertRounds && slices.ContainsFunc(expired.Approvals.Signatures, isOwn) {
+			counts.ExpiredCount++
+		}
+	}
 	return counts
 }
 

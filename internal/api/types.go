@@ -109,6 +109,8 @@ type ProposalCounts struct {
 	UnansweredCount int `json:"unanswered_count"`
 	// AgreedCount counts those that have a quorum, and wait for the end of a round.
 	AgreedCount int `json:"agreed_count"`
+	// ExpiredCount counts those with this full node's approval that another change has recently ended.
+	ExpiredCount int `json:"expired_count"`
 }
 
 // Network is the response of GET /v1/network: the configuration of the open round.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -14,6 +15,15 @@ import (
 
 // GetProposals returns the pending changes of the current configuration, with their approvals so far.
 func (n *Node) GetProposals() []certificate.Change { return n.proposals.List() }
+
+// ListExpiredProposals returns the most recent proposals that another change has ended, oldest first.
+func (n *Node) ListExpiredProposals() []proposals.Expired { return n.proposals.ListExpired() }
+
+func (n *Node) setProposalConfig(config *genesis.Config) {
+	for _, expired := range n.proposals.SetConfig(config) {
+		n.logger.Warn("a proposal has expired", "digest", expired.Digest(config.NetworkID), "reason", fmt.Sprintf("%.300s", expired.Reason))
+	}
+}
 
 // CheckStoredProposals returns ErrProposalsUnreadable if a read error may hide stored proposals from GetProposals.
 func (n *Node) CheckStoredProposals() error {
@@ -30,6 +40,10 @@ func (n *Node) Propose(ctx context.Context, amendment string) (certificate.Chang
 	if err := n.waitUntilReadyToVote(ctx); err != nil {
 		return certificate.Change{}, err
 	}
+	pending := n.GetProposals()
+	if index := slices.IndexFunc(pending, func(change certificate.Change) bool { return change.Amendment == amendment }); index >= 0 {
+		return n.approveChange(ctx, pending[index])
+	}
 	return n.approveChange(ctx, certificate.Change{ConfigDigest: n.GetConfig().Digest, Amendment: amendment})
 }
 
@@ -45,6 +59,11 @@ func (n *Node) Approve(ctx context.Context, digest signing.Hash) (certificate.Ch
 		return change, fmt.Errorf("no known proposal has digest %s, but %w", digest, readError)
 	}
 	if !found {
+		for _, expired := range n.ListExpiredProposals() {
+			if expired.Digest(n.options.Genesis.NetworkID) == digest {
+				return change, fmt.Errorf("%w: proposal %s has expired: %s", ErrInvalidChange, digest, expired.Reason)
+			}
+		}
 		return change, fmt.Errorf("%w: no pending proposal has digest %s", ErrInvalidChange, digest)
 	}
 	return n.approveChange(ctx, change)
@@ -90,13 +109,11 @@ func (n *Node) approveChange(ctx context.Context, change certificate.Change) (ce
 			return change, fmt.Errorf("%w: only a full node proposes and approves changes", ErrInvalidChange)
 		case config.Settings.State == genesis.Ended:
 			return change, fmt.Errorf("%w: the run has ended", ErrInvalidChange)
-		case change.ConfigDigest != config.Digest:
-			return change, fmt.Errorf("%w: another change took effect in round %d", ErrInvalidChange, config.FirstRound)
 		}
 		// Approvals cannot conflict, so a node that abstains from rounds may sign one.
 		approval := certificate.Signature{Signer: role.Self, Signature: n.options.Key.Sign(change.Message(config.NetworkID))}
 		change.Approvals = certificate.Certificate{Signatures: []certificate.Signature{approval}}
-		n.proposals.SetConfig(config)
+		n.setProposalConfig(config)
 		if err := n.proposals.Add(change); err != nil {
 			return change, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -196,5 +197,45 @@ func TestBootstrapReachesARosterWithoutAnyFounder(t *testing.T) {
 		late := w.Labs[8]
 		late.Start(func(options *node.Options) { options.Bootstrap = config })
 		w.WaitForAccept(late)
+	})
+}
+
+func TestProposalsSurviveVotesUnlessTheyConflict(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		propose := func(amendment string, approvers ...*nodetest.Lab) (change certificate.Change) {
+			for _, lab := range approvers {
+				change = nodetest.Must(lab.Propose(w.Context, amendment))
+			}
+			time.Sleep(3 * time.Second)
+			return change
+		}
+		w.StartAll()
+		w.RunRound(1)
+		const independentText = "[settings]\nban_rounds = 7\n"
+		independent := propose(independentText, w.Labs[0], w.Labs[4])
+		conflicting := propose("[settings]\nouter_rate = 0.5\n", w.Labs[0])
+		propose("demote = [4]\n[settings]\nouter_rate = 0.6\n", w.Labs[:4]...)
+		runRounds(w, 2, 2)
+		w.Labs[0].Stop()
+		w.Labs[0].Start()
+		w.WaitUntilAllSign()
+		for _, lab := range w.Labs[:4] {
+			// The approval of the demoted node no longer counts.
+			if pending := lab.GetProposals(); len(pending) != 1 || pending[0].Amendment != independentText || len(pending[0].Approvals.Signatures) != 1 {
+				t.Fatalf("lab %d has the proposals %v, expected the independent one with one approval", lab.Index, pending)
+			}
+			if expired := lab.ListExpiredProposals(); len(expired) != 1 || !strings.Contains(expired[0].Reason, "setting outer_rate") {
+				t.Errorf("lab %d has the expired proposals %v, expected the conflicting one", lab.Index, expired)
+			}
+		}
+		if _, err := w.Labs[1].Approve(w.Context, conflicting.Digest(w.Config.NetworkID)); !strings.Contains(fmt.Sprint(err), "setting outer_rate") {
+			t.Errorf("the approval of the conflicting proposal gives error %v, expected one that names the conflict", err)
+		}
+		nodetest.Must(w.Labs[1].Approve(w.Context, independent.Digest(w.Config.NetworkID)))
+		propose(independentText, w.Labs[2])
+		runRounds(w, 3, 3)
+		if settings := w.Labs[4].GetConfig().Settings; settings.BanRounds != 7 || settings.OuterRate != 0.6 || len(w.Labs[0].GetProposals()) > 0 {
+			t.Errorf("the settings are %+v and the proposals %v, expected both changes in force", settings, w.Labs[0].GetProposals())
+		}
 	})
 }

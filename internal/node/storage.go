@@ -97,7 +97,7 @@ func (s *storage) isChainBehindWAL() bool {
 }
 
 func (s *storage) SetConfig(config *genesis.Config) {
-	s.node.proposals.SetConfig(config)
+	s.node.setProposalConfig(config)
 	s.node.addresses.SetConfig(config)
 	if n := s.node; s.hasUnloadedRecords {
 		proposalError := n.retainIfUnreadable(proposals.FileName, n.proposals.MergeFile(n.options.FS))
@@ -106,6 +106,10 @@ func (s *storage) SetConfig(config *genesis.Config) {
 			n.logger.Warn("read the proposals and the address records again", "error", err)
 		}
 	}
+}
+
+func (s *storage) EncodeChange(change certificate.Change) []byte {
+	return s.node.proposals.Encode(change)
 }
 
 func (s *storage) ListChanges() []certificate.Change { return s.node.proposals.List() }

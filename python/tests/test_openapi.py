@@ -87,6 +87,7 @@ def test_put_matches_description(start_network: StartNetwork) -> None:
     assert call_operation(node, "get", "/v1/losses")[1] == [{"round": 1, "training_loss": 2.5}]
     assert call_operation(node, "put", "/v1/pins/{round}", round=0) == (200, {"rounds": [0]})
     assert call_operation(node, "delete", "/v1/pins/{round}", round=0) == (200, {"rounds": []})
+    assert call_operation(node, "put", "/v1/pins/{round}/checkpoint", b"no checkpoint", round=0)[0] == 400
 
 
 def test_proposals_match_description(start_network: StartNetwork) -> None:

@@ -17,8 +17,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// MaxPerSponsor bounds the pending proposals that one full node's approval admits
-// to the pool. A proposal with f+1 approvals needs no sponsor.
+// MaxPerSponsor bounds the pending proposals that one full node's approval admits to the pool, separately for those of
+// the configuration in force and of earlier ones. A proposal with f+1 approvals needs no sponsor.
 const MaxPerSponsor = 8
 
 // FileName is the file that Save writes.
@@ -27,12 +27,19 @@ const FileName = "proposals"
 // ErrLimit reports a proposal all of whose signers have reached MaxPerSponsor.
 var ErrLimit = fmt.Errorf("the proposer already has %d pending proposals", MaxPerSponsor)
 
-// Pool holds the proposals that amend one configuration. It is safe for concurrent use.
+// Pool holds the proposals that may amend one configuration. It is safe for concurrent use.
 type Pool struct {
 	mutex         sync.Mutex
 	config        *genesis.Config
 	proposals     map[signing.Hash]*proposal
-	sponsorCounts map[genesis.Participant]int
+	sponsorCounts map[sponsor]int
+	expired       map[signing.Hash]Expired
+}
+
+// sponsor has a limit for each kind of proposal, so that those that have survived a change do not prevent new ones.
+type sponsor struct {
+	signer      genesis.Participant
+	hasSurvived bool
 }
 
 type proposal struct {
@@ -42,9 +49,9 @@ type proposal struct {
 	takenCount int
 }
 
-// Load returns the pool that Save wrote, without the proposals for other configurations.
+// Load returns the pool that Save wrote, without the proposals that cannot amend config.
 func Load(fileSystem store.FS, config *genesis.Config) (*Pool, error) {
-	pool := new(Pool)
+	pool := &Pool{expired: map[signing.Hash]Expired{}}
 	pool.SetConfig(config)
 	if err := pool.MergeFile(fileSystem); err != nil {
 		return nil, err
@@ -66,8 +73,36 @@ func (p *Pool) MergeFile(fileSystem store.FS) error {
 func (p *Pool) mergeEncoded(data []byte) {
 	// Approvals are signed, and peers resend them, so a damaged file only loses its tail.
 	for reader := wire.NewReader(data); reader.Remaining() > 0; {
-		_ = p.Add(certificate.ReadChange(reader))
+		p.mergeStored(certificate.ReadChange(reader))
 	}
+}
+
+// mergeStored takes a change that may have been saved under an earlier configuration.
+func (p *Pool) mergeStored(change certificate.Change) {
+	config := p.getConfig()
+	if p.add(config, change) == nil {
+		return
+	}
+	message := change.Message(config.NetworkID)
+	change.Approvals.Signatures = slices.DeleteFunc(change.Approvals.Signatures, func(approval certificate.Signature) bool {
+		return certificate.Certificate{Signatures: []certificate.Signature{approval}}.VerifySignatures(config, message) != nil
+	})
+	if len(change.Approvals.Signatures) == 0 {
+		return
+	}
+	err := change.CheckAmendment(config)
+	if err == nil {
+		err = p.add(config, change)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.recordExpiry(change, err)
+}
+
+func (p *Pool) getConfig() *genesis.Config {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.config
 }
 
 // RestoreRetainedFiles is store.MergeFile for the pool. It must not overlap with Save.
@@ -84,29 +119,18 @@ func (p *Pool) encodeChanges() (data []byte) {
 	for _, change := range p.List() {
 		data = change.Append(data)
 	}
+	for _, expired := range p.ListExpired() {
+		data = expired.Append(data)
+	}
 	return data
 }
 
-// SetConfig empties the pool if config is another one.
-func (p *Pool) SetConfig(config *genesis.Config) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.config != config {
-		p.config, p.proposals, p.sponsorCounts = config, map[signing.Hash]*proposal{}, map[genesis.Participant]int{}
-	}
-}
+// Add verifies and merges the approvals of change that the pool lacks.
+func (p *Pool) Add(change certificate.Change) error { return p.add(p.getConfig(), change) }
 
-// Add verifies and merges the approvals of change that the pool lacks. It
-// ignores a change for another configuration. It verifies without the mutex, which the event loop takes.
-func (p *Pool) Add(change certificate.Change) error {
-	p.mutex.Lock()
-	config := p.config
-	p.mutex.Unlock()
-	if change.ConfigDigest != config.Digest {
-		return nil
-	}
-	digest := change.Digest(config.NetworkID)
-	approvals, isKnown, err := p.selectNewApprovals(digest, change.Approvals.Signatures)
+// add does nothing if the pool has left config. It verifies without the mutex, which the event loop takes.
+func (p *Pool) add(config *genesis.Config, change certificate.Change) error {
+	approvals, isKnown, err := p.selectNewApprovals(change)
 	if err != nil || len(approvals) == 0 {
 		return err
 	}
@@ -115,62 +139,59 @@ func (p *Pool) Add(change certificate.Change) error {
 	} else {
 		err = change.VerifyProposal(config)
 	}
-	if err != nil {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil || p.config != config {
 		return err
 	}
-	if !isKnown {
-		if _, err := config.Preview(change.Amendment); err != nil {
-			return err
-		}
-	}
-	return p.mergeApprovals(digest, change)
+	return p.mergeApprovals(change)
 }
 
 // selectNewApprovals returns the approvals that the pool lacks, or an error if it would not admit a new proposal with them.
-func (p *Pool) selectNewApprovals(digest signing.Hash, approvals []certificate.Signature) (_ []certificate.Signature, isKnown bool, err error) {
+func (p *Pool) selectNewApprovals(change certificate.Change) (_ []certificate.Signature, isKnown bool, err error) {
+	digest, approvals := change.Digest(p.getConfig().NetworkID), change.Approvals.Signatures
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if known := p.proposals[digest]; known != nil {
 		return slices.DeleteFunc(slices.Clone(approvals), func(approval certificate.Signature) bool { return known.signers[approval.Signer] }), true, nil
 	}
-	_, err = p.findSponsor(approvals)
+	_, err = p.findSponsor(change)
 	return approvals, false, err
 }
 
-// findSponsor returns the index of the approval that admits a new proposal, or -1 if it needs none. It requires p.mutex.
-func (p *Pool) findSponsor(approvals []certificate.Signature) (int, error) {
+// findSponsor returns the sponsor that admits a new proposal, or nil if it needs none. It requires p.mutex.
+func (p *Pool) findSponsor(change certificate.Change) (*sponsor, error) {
+	approvals := change.Approvals.Signatures
 	if len(approvals) == 0 {
-		return -1, errors.New("the proposal has no approval")
+		return nil, errors.New("the proposal has no approval")
 	}
 	if len(approvals) > p.config.FaultBound() {
-		return -1, nil
+		return nil, nil
 	}
-	sponsor := slices.IndexFunc(approvals, func(approval certificate.Signature) bool { return p.sponsorCounts[approval.Signer] < MaxPerSponsor })
-	if sponsor < 0 {
-		return -1, ErrLimit
+	for _, approval := range approvals {
+		if candidate := (sponsor{approval.Signer, change.ConfigDigest != p.config.Digest}); p.sponsorCounts[candidate] < MaxPerSponsor {
+			return &candidate, nil
+		}
 	}
-	return sponsor, nil
+	return nil, ErrLimit
 }
 
-// mergeApprovals adds a verified change. The configuration and the pool may have changed during the verification.
-func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if change.ConfigDigest != p.config.Digest {
-		return nil
-	}
+// mergeApprovals adds a change that is verified under p.config. It requires p.mutex.
+func (p *Pool) mergeApprovals(change certificate.Change) error {
+	digest := change.Digest(p.config.NetworkID)
 	approvals, known := change.Approvals.Signatures, p.proposals[digest]
 	if known == nil {
-		sponsor, err := p.findSponsor(approvals)
+		sponsor, err := p.findSponsor(change)
 		if err != nil {
 			return err
 		}
-		if sponsor >= 0 {
-			p.sponsorCounts[approvals[sponsor].Signer]++
+		if sponsor != nil {
+			p.sponsorCounts[*sponsor]++
 		}
 		change.Approvals = certificate.Certificate{}
 		known = &proposal{change: change, signers: map[genesis.Participant]bool{}}
 		p.proposals[digest] = known
+		delete(p.expired, digest)
 	}
 	for _, approval := range approvals {
 		if !known.signers[approval.Signer] {
@@ -181,12 +202,37 @@ func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change) er
 	return nil
 }
 
-// AddEncoded adds each change of list. It returns an error only if their sender misbehaved.
+// Encode returns a pending proposal as peers exchange it. Only a peer with the same configuration can tell whether its
+// approvals are valid, so the digest of that follows the change unless it is the change's own.
+func (p *Pool) Encode(change certificate.Change) []byte {
+	data := change.Append(nil)
+	if digest := p.getConfig().Digest; digest != change.ConfigDigest {
+		return append(data, digest[:]...)
+	}
+	return data
+}
+
+type relayedChange struct {
+	certificate.Change
+	senderConfigDigest signing.Hash
+}
+
+func readRelayedChange(reader *wire.Reader) relayedChange {
+	change := certificate.ReadChange(reader)
+	relayed := relayedChange{change, change.ConfigDigest}
+	if reader.Remaining() > 0 {
+		reader.Fill(relayed.senderConfigDigest[:])
+	}
+	return relayed
+}
+
+// AddEncoded adds each result of Encode in list, if its sender had the same configuration. It returns an error only if
+// the sender misbehaved.
 func (p *Pool) AddEncoded(list [][]byte) error {
 	for _, data := range list {
-		change, err := certificate.Decode(data, certificate.ReadChange)
-		if err == nil {
-			err = p.Add(change)
+		relayed, err := certificate.Decode(data, readRelayedChange)
+		if config := p.getConfig(); err == nil && relayed.senderConfigDigest == config.Digest {
+			err = p.add(config, relayed.Change)
 		}
 		if err != nil && !errors.Is(err, ErrLimit) {
 			return fmt.Errorf("proposal: %w", err)
@@ -231,10 +277,18 @@ func (p *Pool) selectChanges(isSelected func(*proposal) bool) []certificate.Chan
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var changes []certificate.Change
-	for _, digest := range slices.SortedFunc(maps.Keys(p.proposals), func(a, b signing.Hash) int { return bytes.Compare(a[:], b[:]) }) {
-		if known := p.proposals[digest]; isSelected(known) {
+	for _, known := range p.listProposals() {
+		if isSelected(known) {
 			changes = append(changes, known.copyChange())
 		}
 	}
 	return changes
+}
+
+// listProposals returns the proposals in the order of their digests. It requires p.mutex.
+func (p *Pool) listProposals() (list []*proposal) {
+	for _, digest := range slices.SortedFunc(maps.Keys(p.proposals), func(a, b signing.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		list = append(list, p.proposals[digest])
+	}
+	return list
 }

@@ -3,6 +3,7 @@ package proposals
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -85,5 +86,93 @@ func TestConcurrentAddsKeepTheLimitAndEachApprovalOnce(t *testing.T) {
 		if err := change.VerifyProposal(network.Config); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestProposalSurvivesExactlyTheChangesThatItDoesNotConflictWith(t *testing.T) {
+	network := testnetwork.New(7, 6)
+	formatAdd := func(index int) string {
+		return fmt.Sprintf("[[add]]\nname = 'new-%d'\npublic_key = %q\nfull = true\naddress = 'host-%[1]d:1'\n", index, testnetwork.NewKey(index).Public())
+	}
+	const pause, resume = "[settings]\nstate = 'paused'\n", "[settings]\nstate = 'running'\n"
+	const weight, rollback = "[[set_member]]\nparticipant = 6\nweight = 3\n", "[rollback]\nround = 0\nmodel_hash = '%064d'\n"
+	var manyChanges []string
+	for index := range genesis.MaxSurvivedChanges + 1 {
+		manyChanges = append(manyChanges, fmt.Sprintf("[settings]\nban_rounds = %d\n", index+1))
+	}
+	pauseDigest := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: pause}.Digest(network.Config.NetworkID)
+	for name, test := range map[string]struct {
+		proposal string
+		changes  []string
+		// expected is "pending", "absent", or a part of the reason of the expiry.
+		expected string
+	}{
+		"other subjects":         {pause, []string{weight, formatAdd(20), fmt.Sprintf(rollback, 1)}, "pending"},
+		"two additions":          {formatAdd(20), []string{formatAdd(21)}, "pending"},
+		"replay":                 {pause, []string{pause, resume}, "absent"},
+		"replay of another text": {pause, []string{"description = 'x'\n" + pause, resume}, "round 2"},
+		"replay of an addition":  {formatAdd(20), []string{formatAdd(20), "remove = [7]\n"}, "absent"},
+		"same participant":       {weight, []string{"unban = [6]\n"}, "participant 6"},
+		"two rollbacks":          {fmt.Sprintf(rollback, 1), []string{fmt.Sprintf(rollback, 2)}, "a rollback"},
+		"two departures":         {"demote = [4]\n", []string{"remove = [5]\n"}, "departure of full nodes"},
+		"invalid result":         {weight, []string{"remove = [6]\n"}, "participant 6 is not in the roster"},
+		"cancellation":           {pause, []string{fmt.Sprintf("cancel = [%q]\n", pauseDigest)}, "cancelled"},
+		"most changes":           {pause, manyChanges[1:], "pending"},
+		"too many changes":       {pause, manyChanges, "that a proposal can survive"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			change, disk := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: test.proposal}, memoryfs.New()
+			change.Approvals = network.Certify(change.Message(network.Config.NetworkID))
+			config := network.Config
+			pool, _ := Load(disk, config)
+			err := errors.Join(pool.Add(change), pool.Save(disk))
+			for _, text := range test.changes {
+				if err == nil {
+					config, err = config.Amend([]byte(text), config.FirstRound+1)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				pool.SetConfig(config)
+			}
+			if isValid := change.CheckAmendment(config) == nil; isValid != (test.expected == "pending") {
+				t.Errorf("CheckAmendment gives %v, expected %q", change.CheckAmendment(config), test.expected)
+			}
+			loaded, _ := Load(disk, config)
+			for _, pool := range []*Pool{pool, loaded} {
+				actual := "absent"
+				if expired := pool.ListExpired(); len(expired) > 0 {
+					actual = expired[0].Reason
+				} else if len(pool.List()) > 0 {
+					actual = "pending"
+				}
+				if !strings.Contains(actual, test.expected) {
+					t.Errorf("the proposal's state is %q, expected %q", actual, test.expected)
+				}
+			}
+		})
+	}
+}
+
+func TestPeersWithAnotherConfigIgnoreEachOthersApprovals(t *testing.T) {
+	network := testnetwork.New(5, 4)
+	next, err := network.Config.Amend([]byte("demote = [3]\n[[promote]]\nparticipant = 4\naddress = 'host:1'\n"), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	behind, _ := Load(memoryfs.New(), network.Config)
+	ahead, _ := Load(memoryfs.New(), next)
+	exchange := func() error {
+		return errors.Join(ahead.AddEncoded([][]byte{behind.Encode(behind.List()[0])}), behind.AddEncoded([][]byte{ahead.Encode(ahead.List()[0])}))
+	}
+	if err := errors.Join(behind.Add(buildChange(network, 1, 0, 3)), ahead.Add(buildChange(network, 1, 1, 4)), exchange()); err != nil {
+		t.Fatal(err)
+	}
+	behind.TakeNewApprovals()
+	if behind.SetConfig(next); len(behind.TakeNewApprovals()) != 1 {
+		t.Error("the surviving proposal is not spread again")
+	}
+	if err := errors.Join(exchange(), behind.List()[0].Verify(next), ahead.List()[0].Verify(next)); err != nil {
+		t.Error(err)
 	}
 }

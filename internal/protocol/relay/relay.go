@@ -25,6 +25,8 @@ const maxSavedBytesPerSecond = 4 << 20
 type Store interface {
 	// ListChanges returns the pending proposals, in the order of their digests.
 	ListChanges() []certificate.Change
+	// EncodeChange returns an element of ListChanges as catchup.Store.AddChanges takes it.
+	EncodeChange(change certificate.Change) []byte
 	ListAddressRecords() [][]byte
 	// SaveNewRecords makes durable, and returns, the proposals and address records that have changed since the previous call.
 	SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error)
@@ -192,7 +194,7 @@ func (m *Machine) sendChanges(receiver *neighbor, changes []certificate.Change, 
 		case byteCount >= maxChangeBytesPerInterval:
 			remaining[digest] = true
 		default:
-			data := change.Append(nil)
+			data := m.store.EncodeChange(change)
 			message.Changes, byteCount = append(message.Changes, data), byteCount+len(data)
 		}
 	}

@@ -21,8 +21,9 @@ type memoryStore struct {
 	writeError     error
 }
 
-func (s *memoryStore) ListChanges() []certificate.Change { return s.changes }
-func (s *memoryStore) ListAddressRecords() [][]byte      { return s.addressRecords }
+func (s *memoryStore) ListChanges() []certificate.Change             { return s.changes }
+func (s *memoryStore) EncodeChange(change certificate.Change) []byte { return change.Append(nil) }
+func (s *memoryStore) ListAddressRecords() [][]byte                  { return s.addressRecords }
 
 func (s *memoryStore) SaveNewRecords() (changes []certificate.Change, _ [][]byte, _ error) {
 	if s.writeError == nil {

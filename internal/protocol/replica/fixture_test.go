@@ -116,20 +116,21 @@ type fakeStorage struct {
 	f *fixture
 }
 
-func (s fakeStorage) GetHead() catchup.Head               { return s.f.storedHead }
-func (s fakeStorage) GetConfig(uint64) *genesis.Config    { return s.f.Config }
-func (fakeStorage) ListEvidence() []certificate.Evidence  { return nil }
-func (fakeStorage) ListChanges() []certificate.Change     { return nil }
-func (fakeStorage) ListAddressRecords() [][]byte          { return nil }
-func (fakeStorage) AddAddressRecords([][]byte) error      { return nil }
-func (fakeStorage) LoadSigner() SignerState               { return SignerState{} }
-func (fakeStorage) SaveSignerRecord(signer.Record) error  { return nil }
-func (fakeStorage) LoadMeasurements() ([]byte, error)     { return nil, nil }
-func (fakeStorage) SaveMeasurements([]byte) error         { return nil }
-func (fakeStorage) LoadTimer() ([]byte, error)            { return nil, nil }
-func (fakeStorage) SaveTimer([]byte) error                { return nil }
-func (fakeStorage) ClosePayloads(certificate.Table) error { return nil }
-func (s fakeStorage) Reopen() error                       { return s.f.writeError }
+func (s fakeStorage) GetHead() catchup.Head                { return s.f.storedHead }
+func (s fakeStorage) GetConfig(uint64) *genesis.Config     { return s.f.Config }
+func (fakeStorage) ListEvidence() []certificate.Evidence   { return nil }
+func (fakeStorage) EncodeChange(certificate.Change) []byte { return nil }
+func (fakeStorage) ListChanges() []certificate.Change      { return nil }
+func (fakeStorage) ListAddressRecords() [][]byte           { return nil }
+func (fakeStorage) AddAddressRecords([][]byte) error       { return nil }
+func (fakeStorage) LoadSigner() SignerState                { return SignerState{} }
+func (fakeStorage) SaveSignerRecord(signer.Record) error   { return nil }
+func (fakeStorage) LoadMeasurements() ([]byte, error)      { return nil, nil }
+func (fakeStorage) SaveMeasurements([]byte) error          { return nil }
+func (fakeStorage) LoadTimer() ([]byte, error)             { return nil, nil }
+func (fakeStorage) SaveTimer([]byte) error                 { return nil }
+func (fakeStorage) ClosePayloads(certificate.Table) error  { return nil }
+func (s fakeStorage) Reopen() error                        { return s.f.writeError }
 
 func (fakeStorage) SaveNewRecords() ([]certificate.Change, [][]byte, error) { return nil, nil, nil }
 func (fakeStorage) OpenPayloads(PayloadOptions) (PayloadContents, error) {

@@ -48,7 +48,7 @@ func (r *Replica) submitApprovedChange() {
 		return
 	}
 	for _, change := range r.storage.ListChanges() {
-		if quorum := round.Config.Quorum(); len(change.Approvals.Signatures) >= quorum && change.ConfigDigest == round.Config.Digest {
+		if quorum := round.Config.Quorum(); len(change.Approvals.Signatures) >= quorum && round.Config == r.head.Config {
 			round.hasSubmittedChange, change.Approvals.Signatures = true, change.Approvals.Signatures[:quorum]
 			r.logIgnoredInput("change", round.consensus.AddChange(r.now, change))
 			return

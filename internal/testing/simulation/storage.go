@@ -138,7 +138,9 @@ func (s *storage) AddRecipe([]byte) error           { return nil }
 func (s *storage) ListAddressRecords() [][]byte     { return nil }
 func (s *storage) AddAddressRecords([][]byte) error { return nil }
 
-func (s *storage) AddChanges(list [][]byte) error    { return s.proposals.AddEncoded(list) }
+func (s *storage) AddChanges(list [][]byte) error                { return s.proposals.AddEncoded(list) }
+func (s *storage) EncodeChange(change certificate.Change) []byte { return s.proposals.Encode(change) }
+
 func (s *storage) ListChanges() []certificate.Change { return s.proposals.List() }
 func (s *storage) SetConfig(config *genesis.Config)  { s.proposals.SetConfig(config) }
 
