@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -68,24 +67,4 @@ func TestHeadersThatDifferOnlyInTheirClaimsAreEvidence(t *testing.T) {
 			t.Errorf("a second header with the claims %+v gives the error %q, expected evidence", claims, err)
 		}
 	}
-}
-
-// See journal/bugs/bug-protocol-version-3.md.
-func TestTableAcceptsOneOfTwoIdenticalUpdatesInVersions3And4(t *testing.T) {
-	checkVersion := func(t *testing.T, version int) {
-		config := testnetwork.New(4, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = version }).Config
-		context, table := certificate.RoundContext{Config: config, Round: 1}, make(certificate.Table, 4)
-		base := certificate.Claims{ValueDigest: certificate.ValueDigest{1}}.EncodeWithBase(config, signing.Sum(nil))
-		context.SetAccepts(table, []certificate.Header{
-			{Participant: 0, BaseModelHash: base, PayloadHash: signing.Hash{0, 31: 1}},
-			{Participant: 1, BaseModelHash: base, PayloadHash: signing.Hash{1, 31: 1}},
-		})
-		if acceptedCount := len(table.Accepted()); acceptedCount != 1 {
-			t.Errorf("the table accepts %d identical updates, expected 1", acceptedCount)
-		}
-	}
-	t.Run("version 3", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "accepts 2 identical updates", func(t *testing.T) { checkVersion(t, 3) })
-	})
-	t.Run("version 4", func(t *testing.T) { checkVersion(t, 4) })
 }

@@ -45,8 +45,8 @@ func (c *Config) Quorum() int { return 2*len(c.FullNodes)/3 + 1 }
 // FaultBound returns f = floor((n-1)/3) for n full nodes.
 func (c *Config) FaultBound() int { return (len(c.FullNodes) - 1) / 3 }
 
-// NeedsUpgrade reports whether the network has yet to vote for a protocol version under which this release trains.
-func (c *Config) NeedsUpgrade() bool { return c.Settings.ProtocolVersion < MinTrainingVersion }
+// NeedsUpgrade reports whether the network has yet to vote for ProtocolVersion.
+func (c *Config) NeedsUpgrade() bool { return c.Settings.ProtocolVersion < ProtocolVersion }
 
 // AcceptsUpdates reports whether labs may publish. A network that needs the upgrade behaves as a paused one.
 func (c *Config) AcceptsUpdates() bool { return c.Settings.State == Running && !c.NeedsUpgrade() }

@@ -5,17 +5,13 @@ import (
 	"slices"
 )
 
-const (
-	// ProtocolVersion is the newest version of the protocol, under which this release founds networks.
-	ProtocolVersion = 5
-	// MinTrainingVersion is the oldest version under which it trains.
-	MinTrainingVersion = 3
-)
+// ProtocolVersion is the newest version of the protocol, and the only one under which this release trains.
+const ProtocolVersion = 5
 
 // Rule is a change of the protocol. Its value is the first protocol version that has it.
 type Rule int
 
-// These are all differences between the protocol versions. A node trains only from MinTrainingVersion on. It keeps the code
+// These are all differences between the protocol versions. A node keeps the code
 // for earlier versions to read stored rounds, to finish the round that the upgrade interrupts, and to finalize the empty
 // rounds in which a network votes for its upgrade.
 const (
@@ -47,8 +43,6 @@ const (
 	// RuleClaims adds a digest of the update's values and a repeat flag to the header. A table accepts each digest once, and a
 	// repeat without credit.
 	RuleClaims Rule = 4
-	// RuleSkipAgreement makes the full nodes agree on a skip before any signs it.
-	RuleSkipAgreement Rule = 4
 	// RuleInitialFormat lets a genesis file commit to a model 0 of format version 1.
 	RuleInitialFormat Rule = 4
 

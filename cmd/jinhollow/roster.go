@@ -114,7 +114,7 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	// This release does not train under such a protocol version, so any change includes the upgrade.
-	if network.Settings.ProtocolVersion < genesis.MinTrainingVersion {
+	if network.Settings.ProtocolVersion < genesis.ProtocolVersion {
 		amendment.Settings["protocol_version"] = genesis.ProtocolVersion
 	}
 	text, err := encodeAmendment(amendment)

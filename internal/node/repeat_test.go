@@ -3,13 +3,14 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -65,33 +66,24 @@ func TestDeterministicTrainerContinuesAfterAnUnmovedRoundAndARollback(t *testing
 	}
 }
 
-func TestNetworkOfVersion3TrainsBeforeAndAfterItsVoteForVersion4(t *testing.T) {
-	editGenesis := func(file *genesis.File) { file.Settings.ProtocolVersion, file.Settings.Stripes = 3, 3 }
-	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, EditGenesis: editGenesis}, func(t *testing.T, w *nodetest.Network) {
-		w.StartAll()
-		runDeterministicRound(w, 1, 1, 1, 1, 1, 1)
-		for _, lab := range w.Labs[:3] {
-			nodetest.Must(lab.Propose(w.Context, "[settings]\nprotocol_version = 4\n"))
-		}
-		runDeterministicRound(w, 2, 1, 1)
-		runDeterministicRound(w, 3, 0, 0, 1, 1, 1)
-	})
-}
-
-// See journal/bugs/bug-protocol-version-3.md.
-func TestDeterministicTrainerIsAcceptedAfterAnUnmovedRoundInVersions3And4(t *testing.T) {
-	checkVersion := func(t *testing.T, version int) {
-		editGenesis := func(file *genesis.File) { file.Settings.ProtocolVersion = version }
-		options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, EditGenesis: editGenesis}
-		nodetest.Run(t, options, func(_ *testing.T, w *nodetest.Network) {
-			w.StartAll()
-			runDeterministicRound(w, 1, 1, 1, 1, 1, 1)
-			runDeterministicRound(w, 2, 1, 1)
-			runDeterministicRound(w, 3, 0, 0, 1, 1, 1)
+func TestNetworkOfAnEarlierVersionTrainsOnlyAfterItsVote(t *testing.T) {
+	for version := 1; version < genesis.ProtocolVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			editGenesis := func(file *genesis.File) {
+				file.Settings.ProtocolVersion, file.Settings.Stripes = version, 3
+				state := nodetest.Must(model.NewState(version, nodetest.Tensors, nodetest.BuildVector(0, 0, 1)))
+				file.Model.InitialHash = state.GetHash()
+			}
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, EditGenesis: editGenesis}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				if _, err := w.Labs[0].Publish(w.Context, 1, w.Labs[0].BuildUpdate(1, 0)); !strings.Contains(fmt.Sprint(err), "paused") {
+					t.Errorf("an update before the vote has the error %v, expected that the network is paused", err)
+				}
+				round := applyAmendment(w, genesis.Amendment{Settings: map[string]any{"protocol_version": genesis.ProtocolVersion}}, w.Labs[:3]...).FirstRound
+				runDeterministicRound(w, round, 1, 1, 1, 1, 1)
+				runDeterministicRound(w, round+1, 1, 1)
+				runDeterministicRound(w, round+2, 0, 0, 1, 1, 1)
+			})
 		})
 	}
-	t.Run("version 3", func(t *testing.T) {
-		knownbug.ExpectFailure(t, `round 3 have the credits \[1 1 1\]`, func(t *testing.T) { checkVersion(t, 3) })
-	})
-	t.Run("version 4", func(t *testing.T) { checkVersion(t, 4) })
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Under genesis.RuleSkipAgreement, the full nodes agree on a skip before any signs it. A request freezes a node's model
+// The full nodes agree on a skip before any signs it. A request freezes a node's model
 // statements for one attempt. Each attempt is a binary Byzantine agreement with a rotating coordinator. It ends with the skip,
 // which needs so many requests that no other statement can get a quorum, or releases them and starts the next attempt.
 // docs/protocol.md has the rules and the proof.
@@ -61,8 +61,6 @@ type skipAgreement struct {
 	timeouts map[skipMessage]time.Duration
 }
 
-func (r *round) hasSkipAgreement() bool { return r.config.Settings.Has(genesis.RuleSkipAgreement) }
-
 // isFrozen reports whether no attempt has released the node's last request.
 func (r *round) isFrozen() bool { return r.ownAttemptCount > int(r.attempt) }
 
@@ -79,7 +77,7 @@ func (r *round) hasSentAnyValue(kind, step byte) bool {
 
 // addSkipMessage reports whether note is a skipMessage.
 func (r *round) addSkipMessage(note gossip.Note) bool {
-	if !r.hasSkipAgreement() || len(note.Body) != 5 || note.Body[0] != skipMessageTag {
+	if len(note.Body) != 5 || note.Body[0] != skipMessageTag {
 		return false
 	}
 	message := skipMessage{note.Body[1], note.Body[2], note.Body[3], note.Body[4]}

@@ -51,7 +51,6 @@ func TestRoundFinishesAlthoughAFaultyNodeSplitsTheSkip(t *testing.T) {
 		requireError(t, n.runCommand((*Machine).Skip), "")
 	}
 	correct[0].addSkipMessage(0, skipMessage{kind: kindRequest}, 3)
-	correct[0].input(0, func() { correct[0].AddNotes(c.Now(), 1, []gossip.Note{newSkipRequest(3)}) })
 	for _, n := range correct {
 		n.input(time.Second, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 	}
@@ -92,17 +91,9 @@ func TestSkipSucceedsAfterReleasedRequests(t *testing.T) {
 }
 
 // Two operators request the skip and withdraw it. The piece then returns to their nodes, which sign the model. A third
-// operator requests the skip before the piece reaches the others. Under protocol version 3 that makes a quorum of requests.
+// operator requests the skip before the piece reaches the others.
 func TestRoundFinishesAlthoughASkipFollowsWithdrawnRequests(t *testing.T) {
-	t.Run("version 3", func(t *testing.T) {
-		knownbug.ExpectFailure(t, `round 1 is not certified.*OtherSignerCount:2`, func(t *testing.T) { runSkipAfterWithdrawnRequests(t, 3) })
-	})
-	t.Run("version 4", func(t *testing.T) { runSkipAfterWithdrawnRequests(t, 4) })
-}
-
-func runSkipAfterWithdrawnRequests(t *testing.T, version int) {
 	c := newClusterWithoutPiece(t, 4)
-	c.config.Settings.ProtocolVersion = version
 	for _, command := range []func(*Machine, time.Duration, uint64) error{(*Machine).Skip, (*Machine).Recompute} {
 		for _, n := range c.nodes[:2] {
 			requireError(t, n.runCommand(command), "")

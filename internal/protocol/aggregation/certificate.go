@@ -20,11 +20,8 @@ type signatures struct {
 	// maySignAgain allows one more own statement. Only Recompute and advanceSkip set it.
 	maySignAgain bool
 	// isSkipped is true once the node's model of the round is its base model. It never becomes false again.
-	isSkipped bool
-	// skipRequesters have published a skip notice. skipNotices holds, by participant, its statement count.
-	skipRequesters lattice.Set[int]
-	skipNotices    []int
-	isCertified    bool
+	isSkipped   bool
+	isCertified bool
 }
 
 // addSignature reports whether the note may allow progress.
@@ -54,7 +51,7 @@ func (m *Machine) advanceCertificate() {
 		NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
 		ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot,
 	}
-	if m.model.state == stateComputed && m.model.Round == r.number && r.isSigning && r.maySign(statement) {
+	if m.model.state == stateComputed && m.model.Round == r.number && r.isSigning && r.maySign() {
 		r.maySignAgain = false
 		if !slices.Contains(r.ownStatements, statement) {
 			r.ownStatements = append(r.ownStatements, statement)
@@ -109,14 +106,8 @@ func (m *Machine) GetStatus() Status {
 	if m.model.state != stateComputed {
 		status.Rollback = r.rollback
 	}
-	if r.hasSkipAgreement() {
-		if r.isFrozen() && !r.isSkipAgreed {
-			status.MissingSkipCount = r.countMissingRequests()
-		}
-	} else if r.isSkipped && r.maySignAgain {
-		status.MissingSkipCount = r.countMissingSkips()
-	} else if r.skipRequesters.Has(int(r.self)) && len(r.ownStatements) == 0 && !r.maySignAgain {
-		status.MissingSkipCount = r.config.Quorum() - r.skipRequesters.Count()
+	if r.isFrozen() && !r.isSkipAgreed {
+		status.MissingSkipCount = r.countMissingRequests()
 	}
 	if len(r.models) > 0 {
 		leading := slices.MaxFunc(r.models, func(a, b *certificate.Model) int {
@@ -139,9 +130,7 @@ func (s Status) Explain(config *genesis.Config) string {
 	switch {
 	case s.MissingSkipCount > 0:
 		text += fmt.Sprintf("; this node signs the skip once %d more full nodes that have not signed its model skip too", s.MissingSkipCount)
-		if config.Settings.Has(genesis.RuleSkipAgreement) {
-			text += fmt.Sprintf("; `jinhollow model recompute` on %d full nodes releases the requests", config.FaultBound()+1)
-		}
+		text += fmt.Sprintf("; `jinhollow model recompute` on %d full nodes releases the requests", config.FaultBound()+1)
 	case s.Rollback != nil:
 		text += fmt.Sprintf("; no peer has supplied the checkpoint of round %d for the rollback", s.Rollback.Round)
 	case s.LackingStripes != 0:

@@ -10,12 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// Before genesis.RuleSkipAgreement, a skip notice requests the skip, and says how many model statements its creator has signed.
-// With a count above 0, the creator will sign no other statement but the skip. It is the body of a gossip.NoteAttestation, and therefore durable:
-//
-//	skipNoticeTag (1) | statement count (1)
-const skipNoticeTag = 0x80
-
 // Recompute is an operator's command after more than f full nodes have signed wrong models. The node discards its results
 // and its model of the round, computes them again from verified data, and signs the outcome. It no longer waits for
 // the outcome of its own request to skip.
@@ -30,8 +24,11 @@ func (m *Machine) Recompute(now time.Duration, number uint64) error {
 	} else if err != nil {
 		return err
 	}
-	if r.isSkipAgreed || r.isSkipped || r.skipNotices[r.self] > 0 || slices.ContainsFunc(r.ownStatements, hasNoAggregate) {
+	if r.isSkipAgreed || r.isSkipped || slices.ContainsFunc(r.ownStatements, hasNoAggregate) {
 		return fmt.Errorf("this node has skipped round %d or signed its rollback, which is final", number)
+	}
+	if r.config.NeedsUpgrade() { // The node may have promised under its earlier release to sign only the skip.
+		return fmt.Errorf("round %d has protocol version %d, so this node can only skip it", number, r.config.Settings.ProtocolVersion)
 	}
 	if len(r.ownStatements) >= gossip.MaxModelNoteCount-1 {
 		return fmt.Errorf("this node has signed %d models of round %d, and can only skip it", len(r.ownStatements), number)
@@ -55,24 +52,15 @@ func (m *Machine) Skip(now time.Duration, number uint64) error {
 }
 
 func (m *Machine) requestSkip() {
-	r := m.round
-	notice := gossip.Note{Creator: r.self, Body: []byte{skipNoticeTag, byte(len(r.ownStatements))}}
-	if r.hasSkipAgreement() {
-		m.sendSkipMessage(kindRequest, 0, byte(len(r.ownStatements)))
-	} else if !r.skipRequesters.Has(int(r.self)) || r.skipNotices[r.self] < len(r.ownStatements) {
-		r.addSkipNotice(notice)
-		m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: notice.Body})
-	}
-	r.maySignAgain = false
+	m.sendSkipMessage(kindRequest, 0, byte(len(m.round.ownStatements)))
+	m.round.maySignAgain = false
 }
 
-// advanceSkip makes the base model the node's model of the round, after the agreement on the skip. Without
-// genesis.RuleSkipAgreement it does so after its own final notice or a quorum's requests.
+// advanceSkip makes the base model the node's model of the round, after the agreement on the skip.
 func (m *Machine) advanceSkip() {
 	r := m.round
 	m.advanceAgreement()
-	isDue := r.skipNotices[r.self] > 0 || r.isSkipAgreed || (len(r.ownStatements) == 0 && r.skipRequesters.Count() >= r.config.Quorum())
-	if !isDue || r.isSkipped || !r.isSigning || r.decision == nil || m.model.state == stateWorking {
+	if !r.isSkipAgreed || r.isSkipped || !r.isSigning || r.decision == nil || m.model.state == stateWorking {
 		return
 	}
 	r.isSkipped, r.maySignAgain = true, !r.hasSignedSkip()
@@ -81,20 +69,12 @@ func (m *Machine) advanceSkip() {
 	}
 }
 
-// maySign reports whether the node may sign statement, which is that of its computed model.
-//
-// A node with a skip notice waits until so many others have signed statement that the requests cannot reach a
-// quorum. Among correct nodes, exactly one of the two counts is reached, whenever the lost data returns.
-func (r *round) maySign(statement certificate.ModelStatement) bool {
-	switch {
-	case r.isSkipped:
-		return r.maySignAgain && (r.isSkipAgreed || r.countMissingSkips() == 0)
-	case r.isFrozen():
+// maySign reports whether the node may sign the statement of its computed model.
+func (r *round) maySign() bool {
+	if r.isFrozen() && !r.isSkipped {
 		return false
-	case r.maySignAgain || len(r.ownStatements) > 0:
-		return r.maySignAgain
 	}
-	return !r.skipRequesters.Has(int(r.self)) || r.listSignersOf(statement).Without(r.skipRequesters).Count() >= r.getBlockingCount()
+	return r.maySignAgain || len(r.ownStatements) == 0
 }
 
 // prepareRecovery returns the round, unless check refuses one of the node's statements.
@@ -124,8 +104,7 @@ func (r *round) checkMayRecompute(own certificate.ModelStatement) error {
 
 // checkMaySkip counts f more signers than checkMayRecompute: own may be right, so faulty nodes must not be able to complete its certificate.
 func (r *round) checkMaySkip(own certificate.ModelStatement) error {
-	otherVoters := r.skipRequesters.Without(r.listSignersOf(own))
-	otherVoters.AddAll(r.listOtherSigners(own))
+	otherVoters := r.listOtherSigners(own)
 	otherVoters.AddAll(r.listRequesters().Without(r.listSignersOf(own)))
 	if otherVoters.Count() >= r.config.Quorum() {
 		return nil
@@ -148,33 +127,6 @@ func (r *round) hasSignedSkip() bool {
 
 func hasNoAggregate(statement certificate.ModelStatement) bool {
 	return statement.AggregateRoot.IsZero()
-}
-
-// addSkipNotice reports whether note is a skip notice.
-func (r *round) addSkipNotice(note gossip.Note) bool {
-	isNotice := !r.hasSkipAgreement() && len(note.Body) == 2 && note.Body[0] == skipNoticeTag
-	if isNotice {
-		r.skipRequesters.Add(int(note.Creator))
-		r.skipNotices[note.Creator] = max(r.skipNotices[note.Creator], int(note.Body[1]))
-	}
-	return isNotice
-}
-
-// countMissingSkips returns how many more full nodes must skip before this node may sign the skip. At 0, none of its
-// statements can get a quorum, even if all other nodes recompute and f nodes sign everything.
-func (r *round) countMissingSkips() (missingCount int) {
-	statementCounts := r.countStatements()
-	final := r.listSigners(hasNoAggregate)
-	for signer, count := range r.skipNotices {
-		// A notice can overtake the statements that it counts.
-		if count > 0 && statementCounts[signer] >= count {
-			final.Add(signer)
-		}
-	}
-	for _, own := range r.ownStatements {
-		missingCount = max(missingCount, r.getBlockingCount()+r.config.FaultBound()-r.listOtherSigners(own).Intersect(final).Count())
-	}
-	return missingCount
 }
 
 // countStatements returns, by participant, the number of model statements that it is known to have signed.

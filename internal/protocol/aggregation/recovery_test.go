@@ -1,7 +1,6 @@
 package aggregation
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -25,13 +24,6 @@ func newStalledCluster(t *testing.T, salts ...byte) *cluster {
 	return c
 }
 
-// runUnderEachVersion calls test with each protocol version under which a node trains.
-func runUnderEachVersion(t *testing.T, test func(t *testing.T, version int)) {
-	for version := genesis.MinTrainingVersion; version <= genesis.ProtocolVersion; version++ {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
-	}
-}
-
 // runCommand calls Skip or Recompute for round 1, and lets the cluster settle.
 func (n *testNode) runCommand(command func(*Machine, time.Duration, uint64) error) (err error) {
 	n.input(0, func() { err = command(n.Machine, n.cluster.Now(), 1) })
@@ -41,89 +33,58 @@ func (n *testNode) runCommand(command func(*Machine, time.Duration, uint64) erro
 
 // Node 3 is Byzantine: it takes part as a correct node does, and secretly signs every statement.
 func TestNoSequenceOfCommandsCertifiesTwoModels(t *testing.T) {
-	runUnderEachVersion(t, func(t *testing.T, version int) {
-		for seed := range uint64(500) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			var salts []byte
-			for id := range 4 {
-				salts = append(salts, byte(min(random.IntN(4), 1)*(id+1)))
-			}
-			c := newStalledCluster(t, salts...)
-			c.config.Settings.ProtocolVersion = version
-			for range 6 {
-				n := c.nodes[random.IntN(4)]
-				command := []func(time.Duration, uint64) error{n.Skip, n.Recompute}[random.IntN(2)]
-				n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.Now(), 1) }) // A refusal is safe.
-			}
-			c.RunFor(time.Minute)
-			certifiableCount := 0
-			for statement, count := range c.signers {
-				isPublic := slices.ContainsFunc(c.nodes[3].notes, func(note Note) bool {
-					return slices.Equal(note.Body, gossip.EncodeModelNote(statement))
-				})
-				if count >= c.config.Quorum() || (!isPublic && count+1 >= c.config.Quorum()) {
-					certifiableCount++
-				}
-			}
-			if certifiableCount > 1 {
-				t.Fatalf("seed %d: %d statements have a quorum", seed, certifiableCount)
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var salts []byte
+		for id := range 4 {
+			salts = append(salts, byte(min(random.IntN(4), 1)*(id+1)))
+		}
+		c := newStalledCluster(t, salts...)
+		for range 6 {
+			n := c.nodes[random.IntN(4)]
+			command := []func(time.Duration, uint64) error{n.Skip, n.Recompute}[random.IntN(2)]
+			n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.Now(), 1) }) // A refusal is safe.
+		}
+		c.RunFor(time.Minute)
+		certifiableCount := 0
+		for statement, count := range c.signers {
+			isPublic := slices.ContainsFunc(c.nodes[3].notes, func(note Note) bool {
+				return slices.Equal(note.Body, gossip.EncodeModelNote(statement))
+			})
+			if count >= c.config.Quorum() || (!isPublic && count+1 >= c.config.Quorum()) {
+				certifiableCount++
 			}
 		}
-	})
+		if certifiableCount > 1 {
+			t.Fatalf("seed %d: %d statements have a quorum", seed, certifiableCount)
+		}
+	}
 }
 
 func TestSkipAfterWrongSignaturesWaitsForTheOtherSkips(t *testing.T) {
-	runUnderEachVersion(t, func(t *testing.T, version int) {
-		c := newStalledCluster(t, 1, 2, 3, 4)
-		c.config.Settings.ProtocolVersion = version
-		for index, n := range c.nodes {
-			if count := c.nodes[0].GetStatus().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
-				t.Fatalf("after %d skips, node 0 waits for %d and has published %v", index, count, c.nodes[0].notes)
-			}
-			requireError(t, n.runCommand((*Machine).Skip), "")
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	for index, n := range c.nodes {
+		if count := c.nodes[0].GetStatus().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
+			t.Fatalf("after %d skips, node 0 waits for %d and has published %v", index, count, c.nodes[0].notes)
 		}
-		if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
-			t.Errorf("%+v is certified, expected the skip", c.certified[1])
-		}
-	})
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+		t.Errorf("%+v is certified, expected the skip", c.certified[1])
+	}
 }
 
-func TestSkipNoticeCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
+func TestSkipRequestCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
-	c.config.Settings.ProtocolVersion = 3
 	n := c.nodes[0]
 	requireError(t, n.runCommand((*Machine).Skip), "")
 	n.AddNotes(c.Now(), 1, []gossip.Note{
-		{Kind: gossip.NoteAttestation, Creator: 1, Body: []byte{skipNoticeTag, 1}},
-		{Kind: gossip.NoteAttestation, Creator: 2, Body: []byte{skipNoticeTag, 2}},
+		{Kind: gossip.NoteAttestation, Creator: 1, Body: []byte{skipMessageTag, 0, kindRequest, 0, 1}},
+		{Kind: gossip.NoteAttestation, Creator: 2, Body: []byte{skipMessageTag, 0, kindRequest, 0, 2}},
 	})
 	if count := n.GetStatus().MissingSkipCount; count != 2 {
 		t.Errorf("the node waits for %d skips, expected 2", count)
 	}
-}
-
-func TestSkipNoticeIsFinalAfterARestart(t *testing.T) {
-	c := newStalledCluster(t, 1, 2, 3, 4)
-	c.config.Settings.ProtocolVersion = 3
-	n := c.nodes[0]
-	requireError(t, n.runCommand((*Machine).Skip), "")
-	var notes []gossip.Note
-	for _, creator := range c.nodes {
-		for _, note := range creator.notes {
-			notes = append(notes, gossip.Note{Kind: note.Kind, Creator: creator.id, Body: note.Body})
-		}
-	}
-	n.start(&Model{Hash: c.config.Model.InitialHash})
-	n.OpenRound(c.Now(), c.config, 1, c.layout)
-	n.AddNotes(c.Now(), 1, notes)
-	n.SetSigning(c.Now(), 1, true)
-	n.SetHead(c.Now(), 0, c.nodes[1].decision)
-	c.RunFor(time.Minute)
-	requireError(t, n.runCommand((*Machine).Recompute), "final")
-}
-
-func newSkipRequest(creator genesis.Participant) gossip.Note {
-	return gossip.Note{Kind: gossip.NoteAttestation, Creator: creator, Body: []byte{skipNoticeTag, 0}}
 }
 
 // newClusterWithoutPiece returns full nodes that have decided round 1, of which none has all accepted pieces.
@@ -137,99 +98,45 @@ func newClusterWithoutPiece(t *testing.T, nodeCount int) *cluster {
 
 // The commands and the piece reach each node at random times, which are closer than the delay of gossip.
 func TestRoundFinishesWheneverTheLostPieceReturnsAmongSkips(t *testing.T) {
-	runUnderEachVersion(t, func(t *testing.T, version int) {
-		skippedCount := 0
-		const seedCount = 300
-		for seed := range uint64(seedCount) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			c := newClusterWithoutPiece(t, 4+random.IntN(6))
-			c.config.Settings.ProtocolVersion = version
-			for _, n := range c.nodes[:random.IntN(len(c.nodes)+1)] {
-				n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.Now(), 1) }) // A node that has signed refuses.
-			}
-			for _, n := range c.nodes {
-				n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
-			}
-			c.RunFor(time.Minute)
-			if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
-				skippedCount++
-			}
-			for statement, count := range c.signers {
-				if statement != c.certified[1] && count+c.config.FaultBound() >= c.config.Quorum() {
-					t.Fatalf("seed %d: f more signatures would certify a second statement, which has %d", seed, count)
-				}
+	skippedCount := 0
+	const seedCount = 300
+	for seed := range uint64(seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newClusterWithoutPiece(t, 4+random.IntN(6))
+		for _, n := range c.nodes[:random.IntN(len(c.nodes)+1)] {
+			n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.Now(), 1) }) // A node that has signed refuses.
+		}
+		for _, n := range c.nodes {
+			n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+		}
+		c.RunFor(time.Minute)
+		if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+			skippedCount++
+		}
+		for statement, count := range c.signers {
+			if statement != c.certified[1] && count+c.config.FaultBound() >= c.config.Quorum() {
+				t.Fatalf("seed %d: f more signatures would certify a second statement, which has %d", seed, count)
 			}
 		}
-		if skippedCount == 0 || skippedCount == seedCount {
-			t.Errorf("%d of %d rounds were skipped, expected both outcomes", skippedCount, seedCount)
-		}
-	})
-}
-
-func TestSkipIsFinalAfterAQuorumOfRequestsAlthoughThePieceReturns(t *testing.T) {
-	c := newClusterWithoutPiece(t, 4)
-	c.config.Settings.ProtocolVersion = 3
-	skipper := c.nodes[0]
-	skipper.input(0, func() {
-		requireError(t, skipper.Skip(c.Now(), 1), "")
-		skipper.AddNotes(c.Now(), 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
-	})
-	skipper.input(time.Second, func() { requireError(t, skipper.Recompute(c.Now(), 1), "final") })
-	for _, n := range c.nodes {
-		n.input(2*time.Second, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 	}
-	c.RunFor(time.Minute)
-	c.requireFinalized(1)
-	if c.certified[1].AggregateRoot.IsZero() || skipper.countNotes(gossip.NoteModel) != 1 {
-		t.Errorf("%+v is certified, and the node that skipped signed %d models", c.certified[1], skipper.countNotes(gossip.NoteModel))
-	}
-}
-
-func TestRecomputeWithdrawsARequestThatAnAbsentNodeLeavesUndecided(t *testing.T) {
-	c := newClusterWithoutPiece(t, 4)
-	c.config.Settings.ProtocolVersion = 3
-	c.nodes[3].isDown = true
-	for _, n := range c.nodes[:2] {
-		requireError(t, n.runCommand((*Machine).Skip), "")
-	}
-	for _, n := range c.nodes[:3] {
-		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
-	}
-	c.RunFor(time.Minute)
-	if c.requireStall(1); c.nodes[0].GetStatus().MissingSkipCount != 1 {
-		t.Errorf("status is %+v, expected one missing skip", c.nodes[0].GetStatus())
-	}
-	for _, n := range c.nodes[:2] {
-		requireError(t, n.runCommand((*Machine).Recompute), "")
-	}
-	if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
-		t.Error("the skip is certified, expected the aggregate")
+	if skippedCount == 0 || skippedCount == seedCount {
+		t.Errorf("%d of %d rounds were skipped, expected both outcomes", skippedCount, seedCount)
 	}
 }
 
 func TestSkipResumesAfterWrongSignaturesAndALostPiece(t *testing.T) {
-	runUnderEachVersion(t, func(t *testing.T, version int) {
-		c := newClusterWithoutPiece(t, 4)
-		c.config.Settings.ProtocolVersion = version
-		for index, n := range c.nodes[2:] {
-			n.resultSalt = byte(index + 1)
-			n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
-		}
-		c.RunFor(time.Minute)
-		for _, n := range c.nodes {
-			requireError(t, n.runCommand((*Machine).Skip), "")
-		}
-		if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
-			t.Errorf("%+v is certified, expected the skip", c.certified[1])
-		}
-	})
-}
-
-func TestSkipNoticeIsFinalBeforeItIsPublished(t *testing.T) {
-	c := newStalledCluster(t, 1, 2, 3, 4)
-	c.config.Settings.ProtocolVersion = 3
-	requireError(t, c.nodes[0].Skip(c.Now(), 1), "")
-	requireError(t, c.nodes[0].Recompute(c.Now(), 1), "final")
+	c := newClusterWithoutPiece(t, 4)
+	for index, n := range c.nodes[2:] {
+		n.resultSalt = byte(index + 1)
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+	}
+	c.RunFor(time.Minute)
+	for _, n := range c.nodes {
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+		t.Errorf("%+v is certified, expected the skip", c.certified[1])
+	}
 }
 
 // The first two holders of stripe 2 attest it, and lose its result before another node has downloaded it.

@@ -7,7 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -74,7 +73,6 @@ func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number ui
 	r.self, _ = config.FindParticipant(m.options.Key)
 	r.creator, _ = config.CreatorIndex(r.self)
 	r.primaryStripes = layout.GetPrimaryStripes(r.creator)
-	r.skipRequesters, r.skipNotices = lattice.NewSet[int](len(config.Members)), make([]int, len(config.Members))
 	m.round = r
 	if m.decision != nil {
 		m.Decide(now, *m.decision)
@@ -145,7 +143,7 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		hasProgress := false
 		switch note.Kind {
 		case gossip.NoteAttestation:
-			hasProgress = r.addSkipMessage(note) || r.addSkipNotice(note) || r.addAttestation(note)
+			hasProgress = r.addSkipMessage(note) || r.addAttestation(note)
 			if note.Creator == r.self {
 				r.noteCount++
 				r.noteBytes += len(note.Body)
@@ -153,7 +151,7 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		case gossip.NoteModel:
 			hasProgress = r.addSignature(note)
 		}
-		if hasProgress || r.senders != nil || r.skipRequesters.Has(int(r.self)) {
+		if hasProgress || r.senders != nil {
 			m.markDirty(now)
 		}
 	}
@@ -206,9 +204,9 @@ func (m *Machine) advanceResults() {
 		m.setDemand(0)
 		return
 	}
-	if !r.config.Settings.Has(genesis.RuleClippedMean) && len(r.table.Accepted()) > 0 {
+	if r.config.NeedsUpgrade() && len(r.table.Accepted()) > 0 {
 		m.setDemand(0)
-		m.advanceVersion1Round()
+		m.advanceInterruptedRound()
 		return
 	}
 	if r.computing == 0 {

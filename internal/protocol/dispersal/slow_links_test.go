@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 )
 
@@ -201,18 +200,17 @@ func TestLateAnswersDoNotSlowLaterRounds(t *testing.T) {
 seed = %d
 labs = 16
 full_nodes = 13
-genesis = {round_period = "60s", protocol_version = %d}
+genesis = {round_period = "60s"}
 model = {parameters = 500_000, trainer = "synthetic"}
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}]
 publish = [{advised = true}]
 host = [{nodes = "0-3", weight = 0}]
 adversary = [{nodes = "0-3", kind = "slow_serve", factor = 0.3}]
 `
-	checkSeed := func(t *testing.T, seed, version int) {
-		requireAcceptedWithin(t, simulateScenario(t, 8, fmt.Sprintf(format, seed, version)).Rounds, 12, 5)
+	checkSeed := func(t *testing.T, seed int) {
+		requireAcceptedWithin(t, simulateScenario(t, 8, fmt.Sprintf(format, seed)).Rounds, 12, 5)
 	}
-	t.Run("version 3", func(t *testing.T) { checkSeed(t, 2, 3) })
-	t.Run("newest version", func(t *testing.T) { checkSeed(t, 2, genesis.ProtocolVersion) })
+	t.Run("one timeout", func(t *testing.T) { checkSeed(t, 2) })
 	// See journal/bugs/bug-slow-holders-cost-several-timeouts.md.
-	t.Run("several timeouts", func(t *testing.T) { checkSeed(t, 26, genesis.ProtocolVersion) })
+	t.Run("several timeouts", func(t *testing.T) { checkSeed(t, 26) })
 }
