@@ -32,6 +32,19 @@ type Result struct {
 	ModelHash *signing.Hash `json:"model_hash,omitempty"`
 	// UnverifiedFields are the paths of the input's fields that no signature covers.
 	UnverifiedFields []string `json:"unverified_fields"`
+	// ConfigDigest identifies the Config under which the document verified.
+	ConfigDigest signing.Hash `json:"config_digest"`
+
+	earlierConfigDigests []signing.Hash
+}
+
+// RequireConfig returns an error unless the Config with digest is the document's own or precedes it. Without that check,
+// a key that was replaced, or a former quorum, can sign a document that verifies under its old Config.
+func (r Result) RequireConfig(digest signing.Hash) error {
+	if digest != r.ConfigDigest && !slices.Contains(r.earlierConfigDigests, digest) {
+		return fmt.Errorf("the %s document of round %d has config %s, which neither is nor follows config %s", r.Kind, r.Round, r.ConfigDigest, digest)
+	}
+	return nil
 }
 
 // ErrNotDocument marks input that is not a JSON document of a known kind, as opposed to one that fails verification.
@@ -48,6 +61,11 @@ func CheckStream(genesisConfig *genesis.Config, reader io.Reader, visitRound fun
 	var results []Result
 	err := newDocumentDecoder(genesisConfig, reader).readDocuments(func(document reducedDocument) error {
 		result, err := checkDocument(document, visitRound)
+		result.ConfigDigest = genesisConfig.Digest
+		for _, transition := range document.transitions {
+			result.earlierConfigDigests = append(result.earlierConfigDigests, result.ConfigDigest)
+			result.ConfigDigest = transition.Statement.NextConfigDigest
+		}
 		results = append(results, result)
 		return err
 	})

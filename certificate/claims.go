@@ -2,55 +2,70 @@ package certificate
 
 import (
 	"bytes"
+	"encoding/hex"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Under genesis.RuleClaims, the 32 bytes of Header.BaseModelHash are
-//
-//	prefix of the base model's hash (15) | repeat flag (1) | ValueDigest (16)
-const (
-	repeatFlagOffset  = 15
-	valueDigestOffset = 16
-)
-
-// ValueDigest identifies the values of an update within a round. It is zero if all values are zero.
+// ValueDigest identifies the values of an update within a round. It is zero if all values are zero. Its text form is hex.
 type ValueDigest [16]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (d ValueDigest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *ValueDigest) UnmarshalText(text []byte) error {
+	return signing.DecodeHex("value_digest", d[:], text)
+}
 
 // Claims are what a header states about its update. The holders of the update verify them before it is accepted.
 type Claims struct {
-	ValueDigest ValueDigest
+	ValueDigest ValueDigest `json:"value_digest"`
 	// IsRepeat states that the same values of this lab were accepted on the same base model before. It waives the credit.
-	IsRepeat bool
+	IsRepeat bool `json:"repeat"`
 }
 
-// EncodeWithBase returns the Header.BaseModelHash of an update of the model with baseModelHash, in a round under config.
-func (c Claims) EncodeWithBase(config *genesis.Config, baseModelHash signing.Hash) signing.Hash {
-	if !config.Settings.Has(genesis.RuleClaims) {
-		return baseModelHash
+func (c Claims) appendFields(message signing.Message) signing.Message {
+	if message = append(message, c.ValueDigest[:]...); c.IsRepeat {
+		return message.Uint8(1)
 	}
-	if baseModelHash[repeatFlagOffset] = 0; c.IsRepeat {
-		baseModelHash[repeatFlagOffset] = 1
-	}
-	copy(baseModelHash[valueDigestOffset:], c.ValueDigest[:])
-	return baseModelHash
+	return message.Uint8(0)
 }
 
-// Claims returns the claims of h, whose round has config. They are zero before genesis.RuleClaims.
-func (h Header) Claims(config *genesis.Config) Claims {
-	if !config.Settings.Has(genesis.RuleClaims) {
-		return Claims{}
+func readClaims(reader *wire.Reader) (claims Claims) {
+	reader.Fill(claims.ValueDigest[:])
+	flag := reader.Uint8()
+	if claims.IsRepeat = flag == 1; flag > 1 {
+		reader.Fail("the repeat flag is %d, expected 0 or 1", flag)
 	}
-	return Claims{h.ValueDigest(), h.BaseModelHash[repeatFlagOffset] == 1}
+	return claims
 }
 
-// ValueDigest returns that of the Claims of h, whose round has genesis.RuleClaims.
-func (h Header) ValueDigest() ValueDigest { return ValueDigest(h.BaseModelHash[valueDigestOffset:]) }
+// Under protocol version 4, the 32 bytes of a legacy header's BaseModelHash are
+//
+//	prefix of the base model's hash (15) | repeat flag (1) | ValueDigest (16)
+const packedRepeatOffset = 15
+
+func (h Header) hasPackedClaims(config *genesis.Config) bool {
+	return h.IsLegacy && config.Settings.Has(genesis.RuleClaims) && !config.Settings.Has(genesis.RuleClaimFields)
+}
+
+// unpackClaims returns the claims of h, whose round has config.
+func (h Header) unpackClaims(config *genesis.Config) Claims {
+	if h.hasPackedClaims(config) {
+		return Claims{ValueDigest(h.BaseModelHash[packedRepeatOffset+1:]), h.BaseModelHash[packedRepeatOffset] == 1}
+	}
+	return h.Claims
+}
 
 // HasBaseModel reports whether h, whose round has config, is of an update of the model with modelHash.
 func (h Header) HasBaseModel(config *genesis.Config, modelHash signing.Hash) bool {
-	return h.BaseModelHash == h.Claims(config).EncodeWithBase(config, modelHash)
+	if h.hasPackedClaims(config) {
+		return bytes.HasPrefix(h.BaseModelHash[:], modelHash[:packedRepeatOffset]) && h.BaseModelHash[packedRepeatOffset] <= 1
+	}
+	return h.BaseModelHash == modelHash
 }
 
 // ComputePriority returns the value that orders the identical and near-identical updates of a round. The lowest is accepted.
@@ -63,7 +78,7 @@ func (c RoundContext) ComputePriority(participant genesis.Participant) signing.H
 func (c RoundContext) SetAccepts(table Table, headers []Header) {
 	preferred := map[ValueDigest]genesis.Participant{}
 	for _, header := range headers {
-		participant, claims := header.Participant, header.Claims(c.Config)
+		participant, claims := header.Participant, header.unpackClaims(c.Config)
 		table[participant] = Value{Kind: Accept, PayloadHash: header.PayloadHash, IsRepeat: claims.IsRepeat}
 		if claims.ValueDigest == (ValueDigest{}) {
 			continue

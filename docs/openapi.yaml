@@ -456,9 +456,10 @@ components:
     Network:
       type: object
       additionalProperties: false
-      required: [network_id, name, round_period_seconds, settings, model, members]
+      required: [network_id, config_digest, name, round_period_seconds, settings, model, members]
       properties:
         network_id: {$ref: "#/components/schemas/Hash"}
+        config_digest: {$ref: "#/components/schemas/Hash", description: Identifies this roster and these settings.}
         name: {type: string}
         round_period_seconds: {type: number}
         settings: {type: object, description: "The genesis file's [settings], as amended."}
@@ -480,7 +481,8 @@ components:
                 properties:
                   name: {type: string}
                   shape: {type: array, items: {$ref: "#/components/schemas/Count"}}
-                  kind: {enum: [averaged, frozen], description: Absent for a trained tensor.}
+                  kind: {enum: [averaged, frozen, alias, local], description: Absent for a trained tensor. No update or model holds an alias or a local tensor.}
+                  target: {type: string, description: The tensor of which an alias is a second name.}
         addresses:
           type: object
           description: By participant, the address that this node dials where it differs from the roster's.
@@ -612,6 +614,14 @@ components:
         config_digest: {$ref: "#/components/schemas/Hash"}
         next_config_digest: {$ref: "#/components/schemas/Hash"}
         next_seed: {$ref: "#/components/schemas/Hash", description: Absent in a round of protocol version 1.}
+        next_period_state:
+          type: object
+          description: Absent before protocol version 5. The next round's period is round_period * 2^exponent.
+          additionalProperties: false
+          required: [exponent, cooldown]
+          properties:
+            exponent: {type: integer, minimum: 0, maximum: 3}
+            cooldown: {type: integer, minimum: 0, maximum: 64}
 
     Decision:
       type: object
@@ -631,7 +641,7 @@ components:
       description: protocol.md says how to verify a document.
       required: [format_version]
       properties:
-        format_version: {enum: [1, 2]}
+        format_version: {enum: [1, 2, 3]}
         transitions:
           type: array
           items:
@@ -686,6 +696,8 @@ components:
               participant: {$ref: "#/components/schemas/Count"}
               round: {$ref: "#/components/schemas/Count"}
               base_model_hash: {$ref: "#/components/schemas/Hash"}
+              value_digest: {type: string, pattern: "^[0-9a-f]{32}$", description: "Absent before protocol version 5, as is repeat."}
+              repeat: {type: boolean}
               payload_hash: {$ref: "#/components/schemas/Hash"}
               signature: {$ref: "#/components/schemas/Signature"}
         events:

@@ -48,6 +48,8 @@ const (
 
 	// RuleStragglerTimeout adds straggler_timeout.
 	RuleStragglerTimeout Rule = 5
+	// RuleClaimFields gives the claims their own fields in the header. Version 4 packs them into the base model hash.
+	RuleClaimFields Rule = 5
 	// RuleDeclaredTensors adds the tensor kinds alias and local.
 	RuleDeclaredTensors Rule = 5
 	// RulePeriodExponent adds the next round's period to the decision statement.

@@ -30,9 +30,10 @@ func (h Hash) Short() string { return hex.EncodeToString(h[:6]) }
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hash) UnmarshalText(text []byte) error { return decodeHex("hash", h[:], text) }
+func (h *Hash) UnmarshalText(text []byte) error { return DecodeHex("hash", h[:], text) }
 
-func decodeHex(name string, destination, text []byte) error {
+// DecodeHex fills destination from exactly its length in hex digits. name is that of the value in an error.
+func DecodeHex(name string, destination, text []byte) error {
 	if len(text) != 2*len(destination) {
 		return fmt.Errorf("%s has %d characters, expected %d hex digits", name, len(text), 2*len(destination))
 	}

@@ -17,7 +17,7 @@ func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", k[:], text) }
+func (k *PublicKey) UnmarshalText(text []byte) error { return DecodeHex("public key", k[:], text) }
 
 // Signature is an Ed25519 signature. Its text form is lowercase hex.
 type Signature [ed25519.SignatureSize]byte
@@ -26,7 +26,7 @@ type Signature [ed25519.SignatureSize]byte
 func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signature", s[:], text) }
+func (s *Signature) UnmarshalText(text []byte) error { return DecodeHex("signature", s[:], text) }
 
 // PrivateKey is a lab's signing key. It is safe for concurrent use.
 type PrivateKey struct {

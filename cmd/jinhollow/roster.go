@@ -57,7 +57,7 @@ func (c *rosterShowCommand) Run(ctx context.Context) error {
 	for index := range members {
 		members[index].Address = cmp.Or(network.Addresses[genesis.Participant(index)], members[index].Address)
 	}
-	return c.printResult(network, fmt.Sprintf("state: %s\n\n%s", network.Settings.State, formatMembers(members)))
+	return c.printResult(network, fmt.Sprintf("state: %s\nconfig digest: %s\n\n%s", network.Settings.State, network.ConfigDigest, formatMembers(members)))
 }
 
 func formatMembers(members []genesis.Member) string {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,9 +17,10 @@ func init() {
 }
 
 type verifyCommand struct {
-	Genesis    string   `required:"" placeholder:"FILE" help:"The network's genesis file."`
-	Document   *os.File `arg:"" help:"A JSON document from the HTTP API, or a list of them; - reads standard input."`
-	Checkpoint *os.File `placeholder:"FILE" help:"Also check that this file, from model export --checkpoint, is the model that the round document certifies."`
+	Genesis      string        `required:"" placeholder:"FILE" help:"The network's genesis file."`
+	Document     *os.File      `arg:"" help:"A JSON document from the HTTP API, or a list of them; - reads standard input."`
+	Checkpoint   *os.File      `placeholder:"FILE" help:"Also check that this file, from model export --checkpoint, is the model that the round document certifies."`
+	ConfigDigest *signing.Hash `placeholder:"HEX" help:"Refuse a document from before this config, which a replaced key or a former quorum could have signed. roster show prints the digest in force."`
 	outputFlags
 }
 
@@ -40,6 +42,11 @@ func (c *verifyCommand) Run() error {
 	results, err := certificate.CheckStream(config, c.Document, nil)
 	if errors.Is(err, certificate.ErrNotDocument) {
 		return inputErrorf("%s: %w", c.Document.Name(), err)
+	}
+	if c.ConfigDigest != nil {
+		for _, result := range results {
+			err = cmp.Or(err, result.RequireConfig(*c.ConfigDigest))
+		}
 	}
 	var checkpointRounds []uint64
 	var initialHash signing.Hash

@@ -181,6 +181,7 @@ func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
 func DescribeNetwork(config *genesis.Config) Network {
 	return Network{
 		NetworkID:          config.NetworkID,
+		ConfigDigest:       config.Digest,
 		Name:               config.Name,
 		RoundPeriodSeconds: config.Settings.Period().Seconds(),
 		Settings:           config.Settings,

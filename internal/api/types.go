@@ -116,6 +116,7 @@ type ProposalCounts struct {
 // Network is the response of GET /v1/network: the configuration of the open round.
 type Network struct {
 	NetworkID          signing.Hash     `json:"network_id"`
+	ConfigDigest       signing.Hash     `json:"config_digest"`
 	Name               string           `json:"name"`
 	RoundPeriodSeconds float64          `json:"round_period_seconds"`
 	Settings           genesis.Settings `json:"settings"`

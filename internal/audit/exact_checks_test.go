@@ -3,7 +3,6 @@ package audit
 import (
 	"testing"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
@@ -131,7 +130,7 @@ func TestRepeatIsApprovedOnlyIfItIsUnappliedAndWaivesItsCredit(t *testing.T) {
 	round := f.openRound()
 	for lab, update := range updates {
 		header, pieces := f.encodeUpdate(lab, update)
-		header.BaseModelHash = certificate.Claims{IsRepeat: lab < 2}.EncodeWithBase(f.config, header.BaseModelHash)
+		header.IsRepeat = lab < 2
 		for stripe, piece := range pieces {
 			round.recordVerdicts(round.AddPiece(header, stripe, piece))
 		}

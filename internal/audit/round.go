@@ -58,6 +58,7 @@ type Round struct {
 type entryKey struct {
 	participant           genesis.Participant
 	baseHash, payloadHash signing.Hash
+	claims                certificate.Claims
 }
 
 // entry is the audit state of one header.
@@ -230,7 +231,7 @@ func (r *Round) addToHistory(table certificate.Table) error {
 func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict) []Verdict {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	key := entryKey{header.Participant, header.BaseModelHash, header.PayloadHash}
+	key := entryKey{header.Participant, header.BaseModelHash, header.PayloadHash, header.Claims}
 	e := r.entries[key]
 	if r.isClosed || (e != nil && e.refusal != nil) {
 		return nil
@@ -251,7 +252,7 @@ func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict
 
 // isValidRepeat reports whether header waives its credit, and repeats an update of its lab that the base model does not contain.
 func (r *Round) isValidRepeat(header certificate.Header) bool {
-	return header.Claims(r.config).IsRepeat && r.auditor.isUnapplied != nil &&
+	return header.IsRepeat && r.auditor.isUnapplied != nil &&
 		r.auditor.isUnapplied(r.number, header.Participant, fingerprint.FromPayloadHash(header.PayloadHash))
 }
 

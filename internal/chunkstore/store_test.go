@@ -98,7 +98,7 @@ func (f *fixture) receive(frames ...update.Frame) error {
 
 func (f *fixture) runAudit() Results {
 	header := certificate.Header{Participant: f.payload.Participant, PayloadHash: f.payload.PayloadHash}
-	copy(header.BaseModelHash[16:], f.payload.ValueDigest[:])
+	header.ValueDigest = f.payload.ValueDigest
 	f.Execute(&dispersal.Jobs{Audits: []dispersal.Audit{{Header: header, Stripes: availability.GetAllStripes(stripeCount)}}})
 	synctest.Wait()
 	return f.TakeResults()

@@ -37,8 +37,8 @@ func writeHeaderFile(fileSystem store.FS, directory string, headers []certificat
 func readHeaderFile(fileSystem store.FS, directory string, round uint64) (headers []certificate.Header) {
 	data, _ := store.ReadFile(fileSystem, formatHeaderFileName(directory, round))
 	reader := wire.NewReader(data)
-	for reader.Version(headerFileVersion); reader.Remaining() >= certificate.HeaderSize; {
-		if header := certificate.ReadHeader(reader); header.Round == round {
+	for reader.Version(headerFileVersion); reader.Remaining() > 0 && reader.Err() == nil; {
+		if header := certificate.ReadHeader(reader); reader.Err() == nil && header.Round == round {
 			headers = append(headers, header)
 		}
 	}

@@ -78,6 +78,9 @@ func (r *Reader) Version(expected uint8) {
 	}
 }
 
+// HasNextByte reports whether the next byte is value, without reading it.
+func (r *Reader) HasNextByte(value uint8) bool { return len(r.data) > 0 && r.data[0] == value }
+
 // Remaining returns the number of unread bytes.
 func (r *Reader) Remaining() int { return len(r.data) }
 

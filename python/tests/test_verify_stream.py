@@ -59,3 +59,12 @@ def test_malformed_json_is_invalid() -> None:
     for malformed in (*prefixes, b"[]", b"\xff", b'{"a":' + 100_000 * b"[", data + b"[]", data[:-1] + b",]"):
         with pytest.raises(InvalidDocumentError):
             verify_bytes(malformed)
+
+
+def test_config_digest_must_be_that_of_the_document_or_an_earlier_one(tmp_path: Path) -> None:
+    document = json.loads(TEXT)[0]
+    document_file = tmp_path / "round.json"
+    document_file.write_text(json.dumps(document))
+    command = [sys.executable, "-S", "-m", "jinhollow_verify", "--genesis", str(DIRECTORY / "genesis.toml")]
+    for digest, expected_code in {document["config_digest"]: 0, GENESIS.digest.hex(): 0, 64 * "1": 1, "12": 2}.items():
+        assert subprocess.call([*command, "--config-digest", digest, document_file]) == expected_code

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Labs 0 and 1 have the same values, and every node approves both. Lab 2 claims their digest for other values, which the holders refuse.
@@ -21,7 +20,7 @@ func TestOnlyAnEndorsedUpdateWithAnAcceptedDigestIsExplainedAsADuplicate(t *test
 	}
 	for participant, digest := range []certificate.ValueDigest{{1}, {1}, {1}, {2}} {
 		header := c.newHeader(participant, "")
-		header.BaseModelHash = certificate.Claims{ValueDigest: digest}.EncodeWithBase(c.Config, signing.Hash{})
+		header.ValueDigest = digest
 		c.submit(participant, header.Sign(c.Config.NetworkID, c.Keys[participant]))
 	}
 	table := c.runToDecision(testPeriod + time.Second).Table

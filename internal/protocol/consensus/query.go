@@ -161,13 +161,13 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 }
 
 func (r *Round) isRejectedDuplicate(header certificate.Header) bool {
-	decision, digest := r.GetDecision(), header.Claims(r.config).ValueDigest
+	decision, digest := r.GetDecision(), header.ValueDigest
 	if decision == nil || decision.Table[header.Participant].Kind != certificate.Rejected || digest == (certificate.ValueDigest{}) {
 		return false
 	}
 	return slices.ContainsFunc(decision.Table.Accepted(), func(accepted genesis.Participant) bool {
 		headers := r.graph.GetHeaders(accepted)
-		return len(headers) == 1 && headers[0].ValueDigest() == digest
+		return len(headers) == 1 && headers[0].ValueDigest == digest
 	})
 }
 

@@ -113,8 +113,7 @@ func (s *Signer) SignHeader(payloadHash signing.Hash, claims certificate.Claims)
 	if s.GetPermission() < PermitHeader || open.OwnHeader != nil || s.head.Bans.IsBanned(open.Self, open.Number) {
 		return certificate.Header{}, false
 	}
-	header := certificate.Header{Participant: open.Self, Round: open.Number, PayloadHash: payloadHash}
-	header.BaseModelHash = claims.EncodeWithBase(s.head.Config, open.BaseModelHash)
+	header := certificate.Header{Participant: open.Self, Round: open.Number, BaseModelHash: open.BaseModelHash, PayloadHash: payloadHash, Claims: claims}
 	open.OwnHeader = new(header.Sign(s.record.NetworkID, s.options.Key))
 	return *open.OwnHeader, true
 }

@@ -72,7 +72,7 @@ func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publ
 	if publication.BaseModelHash != nil {
 		header.BaseModelHash = *publication.BaseModelHash
 	}
-	header.BaseModelHash = certificate.Claims{ValueDigest: payload.ValueDigest}.EncodeWithBase(l.Node.GetConfig(), header.BaseModelHash)
+	header.ValueDigest = payload.ValueDigest
 	header = header.Sign(l.Node.GetGenesis().NetworkID, l.Key)
 	l.Observer(node.Event{Kind: node.EventPublish, Round: round, Header: &header, Pieces: publication.Pieces})
 	if publication.WithholdPayload {

@@ -33,8 +33,9 @@ type roundDocument struct {
 }
 
 type signedClaim struct {
-	Signature, BaseModelHash, PayloadHash, ContentHash hexBytes
-	Sequence                                           uint32
+	Signature, BaseModelHash, PayloadHash, ValueDigest, ContentHash hexBytes
+	Repeat                                                          bool
+	Sequence                                                        uint32
 }
 
 // finalRound is the first report of a round, and what follows from it.
@@ -278,8 +279,8 @@ func (c *checker) checkPunishments() {
 		for _, evidence := range list {
 			messages := map[string]bool{}
 			for _, claim := range slices.Concat(evidence.Headers, evidence.Events) {
-				message := final.encodeMessage("header", uint32(evidence.Participant), uint64(evidence.Round),
-					claim.BaseModelHash, claim.PayloadHash)
+				message := final.encodeMessage("header-v2", uint32(evidence.Participant), uint64(evidence.Round),
+					claim.BaseModelHash, claim.PayloadHash, claim.ValueDigest, claim.Repeat)
 				if len(evidence.Events) > 0 {
 					message = final.encodeMessage("event", uint32(evidence.Participant), uint64(evidence.Round),
 						evidence.Events[0].Sequence, claim.ContentHash)

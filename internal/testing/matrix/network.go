@@ -149,8 +149,7 @@ func (n *network) encodeUpdate(participant genesis.Participant, values []float32
 	}
 	// Nothing verifies the rest of the payload hash here.
 	payloadHash := fingerprint.Sum(terms).Embed(signing.Hash{})
-	base := certificate.Claims{}.EncodeWithBase(n.config, n.state.GetHash())
-	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: base, PayloadHash: payloadHash}
+	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.GetHash(), PayloadHash: payloadHash}
 	return &submission{header: header, pieces: pieces, verdicts: make([]audit.Verdict, len(n.auditors))}, nil
 }
 

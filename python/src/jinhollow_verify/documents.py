@@ -154,6 +154,19 @@ def _check_origin(config: Config, document: Any) -> str:
     return f"round {document['round']}, participant {participant}: {document.get('reason', 'accept')}"
 
 
+def _encode_header(header: Any) -> tuple[str, bytes]:
+    """Return the signing domain, and the signed bytes after the round."""
+    claim_keys = ["value_digest", "repeat"] if isinstance(header, dict) and "value_digest" in header else []
+    check_keys(
+        header, "a header", ["participant", "round", "base_model_hash", "payload_hash", *claim_keys, "signature"]
+    )
+    content = b"".join(decode_hex(header[key], key) for key in ("base_model_hash", "payload_hash"))
+    if not claim_keys:
+        return "header", content
+    require(isinstance(header["repeat"], bool), "repeat is neither true nor false")
+    return "header-v2", content + decode_hex(header["value_digest"], "value_digest", 16) + bytes([header["repeat"]])
+
+
 def _check_evidence(config: Config, document: Any) -> str:
     kind = "headers" if "headers" in document else "events"
     check_keys(document, "the evidence document", ["participant", "round", kind])
@@ -163,9 +176,8 @@ def _check_evidence(config: Config, document: Any) -> str:
     messages = set()
     for item in items:
         if kind == "headers":
-            check_keys(item, "a header", ["participant", "round", "base_model_hash", "payload_hash", "signature"])
-            domain, signer = "header", item["participant"]
-            content = b"".join(decode_hex(item[key], key) for key in ("base_model_hash", "payload_hash"))
+            domain, content = _encode_header(item)
+            signer = item["participant"]
         else:
             check_keys(item, "an event", ["creator", "round", "sequence", "content_hash", "signature"])
             require(item["sequence"] == items[0]["sequence"], "the events have different sequences")

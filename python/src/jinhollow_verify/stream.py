@@ -81,9 +81,10 @@ class _JSONReader:
         self.skip_character(closing)
 
 
-def verify_file(genesis: Config, file: io.BufferedReader) -> Iterator[str]:
+def verify_file(genesis: Config, file: io.BufferedReader, config_digest: bytes | None = None) -> Iterator[str]:
     """Yield the result of `verify_document` for the file's only document, or for each of its non-empty list.
 
+    With `config_digest`, that config must be each document's own or precede it.
     Raises InvalidDocumentError or InputTooLargeError.
     """
     reader = _JSONReader(file)
@@ -91,17 +92,18 @@ def verify_file(genesis: Config, file: io.BufferedReader) -> Iterator[str]:
         is_empty = True
         for _ in reader.iterate_elements("[", "]"):
             is_empty = False
-            yield _verify_next_document(genesis, reader)
+            yield _verify_next_document(genesis, reader, config_digest or genesis.digest)
         require(not is_empty, "the list has no documents")
     else:
-        yield _verify_next_document(genesis, reader)
+        yield _verify_next_document(genesis, reader, config_digest or genesis.digest)
     require(not reader.peek_character(), "malformed JSON: data follows the value")
 
 
-def _verify_next_document(genesis: Config, reader: _JSONReader) -> str:
+def _verify_next_document(genesis: Config, reader: _JSONReader, config_digest: bytes) -> str:
     # The document keeps only its last transition, which has the highest format version. base_config governs that one.
     pairs: list[tuple[str, Any]] = []
     config = base_config = genesis
+    has_config = config.digest == config_digest
     for _ in reader.iterate_elements("{", "}"):
         require(reader.peek_character() == '"', f"malformed JSON: expected a key at {reader.get_offset()}")
         key = reader.read_value()
@@ -112,9 +114,11 @@ def _verify_next_document(genesis: Config, reader: _JSONReader) -> str:
                 start_offset = reader.get_offset()
                 value = [reader.read_value()]
                 base_config, config = config, verify_transition(config, value[0])
+                has_config = has_config or config.digest == config_digest
                 if value[0].get("amendment"):
                     reader.remaining_count += reader.get_offset() - start_offset
         else:
             value = reader.read_value()
         pairs.append((key, value))
+    require(has_config, f"the config {config.digest.hex()} neither is nor follows config {config_digest.hex()}")
     return verify_document(base_config, build_object(pairs))
