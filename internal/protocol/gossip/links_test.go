@@ -125,8 +125,10 @@ func TestTreesAvoidLinksThatAreLostDuringTheRound(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version int) {
 		n := newNetworkOfVersion(t, count, version)
 		with, without := measureSpreadAfterCrashes(n, true), measureSpreadAfterCrashes(newNetworkOfVersion(t, count, version), false)
-		if limit := n.computeDiameter() + spreadResolution; with > limit || without < with+n.nodes[0].timing.RepairTimeout() {
-			t.Errorf("the headers spread in %v with notes of the lost links and in %v without, expected at most %v and one repair timeout more", with, without, limit)
+		// A repair is a timeout, a request and a reply. It may start before the other headers have spread.
+		limit, repairTime := n.computeDiameter()+spreadResolution, n.nodes[0].timing.RepairTimeout()+2*n.delay
+		if with > limit || without <= limit || without < repairTime {
+			t.Errorf("the headers spread in %v with notes of the lost links and in %v without, expected at most %v and at least %v", with, without, limit, repairTime)
 		}
 	})
 }

@@ -110,7 +110,7 @@ func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain 
 }
 
 func encodeResult(updateCount int, gain int64, blocks []block) []byte {
-	data := encodeFields(binary.LittleEndian, uint32(4), uint32(updateCount), uint32(gain), uint32(0))
+	data := encodeFields(binary.LittleEndian, uint32(5), uint32(updateCount), uint32(gain), uint32(0))
 	for _, b := range blocks {
 		data = append(data, byte(b.code))
 		for offset := range 32 {
