@@ -41,6 +41,9 @@ func encodePadded(t *testing.T, document certificate.RoundDocument) []byte {
 }
 
 func TestDocumentAfterManyChangesIsWithinTheLimitOfTheCheckers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const changeCount = certificate.MaxDocumentBytes>>20 + 2
 	network := testnetwork.New(4, 4)
 	document := newAmendedDocument(t, network, listAmendments(changeCount)...)

@@ -1,32 +1,29 @@
 #!/usr/bin/env bash
-# Runs every linter and test.
+# Runs every linter and the quick tests. scripts/test-full.sh runs the other tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source scripts/stages.sh
 
-unformatted=$(gofmt -l ./*/)
-if [ -n "$unformatted" ]; then
-  printf 'gofmt would change:\n%s\n' "$unformatted" >&2
-  exit 1
-fi
-go vet ./...
-go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
-# These packages run networks in real time, with periods of seconds. The others would saturate the CPU beside them.
-real_time='/(cmd/jinhollow|api|trainer|localnet|blackbox|link|transport)$'
-# Tests the packages on standard input with the flags in "$@", those of real_time last.
-test_packages() {
-  local packages
-  packages=$(cat)
-  grep -Ev "$real_time" <<<"$packages" | xargs go test "$@"
-  grep -E "$real_time" <<<"$packages" | xargs go test "$@" -p "$((($(nproc) + 15) / 16))"
+lint_go() {
+  diff /dev/null <(gofmt -l ./*/)
+  go vet ./...
+  go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 }
-go list ./... | test_packages
-# The state machines have no goroutines, and the test packages run whole networks in real time.
-# With several threads, the race detector crashes under testing/synctest (golang/go#78156).
-go list ./internal/... | grep -Ev "/(protocol|testing)/|/node$" | test_packages -race -cpu 1
-# The node's tests take about 10 minutes on one thread, so each runs in its own process.
-node_tests=$PWD/.tools/node.test
-go test -race -c -o "$node_tests" ./internal/node
-(cd internal/node && "$node_tests" -test.list '^(Test|Fuzz)' |
-  xargs -P "$(nproc)" -I{} "$node_tests" -test.cpu 1 -test.timeout 20m -test.run '^{}$')
-go test -tags purego ./internal/codec ./internal/model
-python/test.sh
+
+lint_python() {
+  cd python
+  source ./environment.sh
+  ruff format --check --quiet
+  ruff check --quiet
+  mypy
+}
+
+test_go() { go test -short -vet=off ./...; }
+test_python() { python/test.sh -m quick; }
+
+start_stage lint_go
+start_stage lint_python
+wait_for_stages
+start_stage test_go
+start_stage test_python
+wait_for_stages

@@ -29,6 +29,9 @@ func TestMain(m *testing.M) {
 // TestScripts runs testdata/script/*.txtar. A script has the commands below, and the unused loopback addresses
 // $ADDRESS0 to $ADDRESS11.
 func TestScripts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	testscript.Run(t, testscript.Params{
 		Dir: filepath.Join("testdata", "script"),
 		Setup: func(env *testscript.Env) error {

@@ -31,6 +31,9 @@ func openStalledConnections(t *testing.T, client *Client, count int, request str
 }
 
 func TestStalledClientsNeitherDelayUpdateNorExhaustDescriptors(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const start, authorization = "PUT /v1/rounds/1/update HTTP/1.1\r\nHost: node\r\n", "Authorization: Bearer " + testToken + "\r\n"
 	const length, headerLength = "Content-Length: 3000000\r\n\r\n", "\x00\x00\x20\x00\x00\x00\x00\x00"
 	for name, request := range map[string]string{

@@ -106,6 +106,9 @@ func (f *fakeNode) serveExplanation(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestPageControls(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runInEveryBrowser(t, func(t *testing.T, b browser) {
 		for _, width := range []int{1400, 390} {
 			b.setViewport(width, 800)

@@ -20,6 +20,9 @@ func blockRequest(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done()
 func abortRequest(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func TestPageDuringOutages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	t.Parallel()
 	runInEveryBrowser(t, func(t *testing.T, b browser) {
 		b.setViewport(1400, 900)

@@ -290,6 +290,9 @@ func recordUpgrade(r stateRecorder) {
 }
 
 func TestPageShowsEveryAlertOfRealNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	var states []pageState
 	for _, scenario := range []struct {
 		name                      string

@@ -56,6 +56,9 @@ func finalizeMixedRound(t *testing.T, labs []testLab) uint64 {
 }
 
 func TestStatusPageInBrowser(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	tab := startChromium(t)
 	b := browser{tab, t}
 	labs := startTestNetwork(t, func(file *genesis.File) {

@@ -14,6 +14,9 @@ import (
 // Linux reopens a full receive window in steps that grow with the receive buffer. The result depends on
 // net.core.rmem_max and on the scheduler.
 func TestSteadyReaderWithLargeReceiveBufferIsNotStalled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const receiveBufferBytes, readBytes, readInterval = 4 << 20, 6000, 10 * time.Millisecond // 600 kB/s
 	exchanges := make(chan *exchange, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

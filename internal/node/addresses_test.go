@@ -76,6 +76,9 @@ func TestListenerFollowsTheRosterInForce(t *testing.T) {
 }
 
 func TestMovedNodeWithALostDiskNeedsOnlyItsCurrentAddress(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		lab, newAddress := w.Labs[4], nodetest.FormatAddress(50)
@@ -165,6 +168,9 @@ func TestRemovedNodeIsReachedAtItsAdvertisedAddress(t *testing.T) {
 }
 
 func TestNewKeyOnAnEmptyDiskEndsTheDialsOfTheFormerAddress(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.WaitForRound(1)

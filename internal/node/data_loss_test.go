@@ -169,6 +169,9 @@ func TestDiskThatIsTooFullForACheckpointStaysReported(t *testing.T) {
 
 // Two of four full nodes lose their disks at every step of round 2, which a round trip of 40 ms spreads over about a second.
 func TestOverrideResumesFromEveryPhaseOfARound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, stripeCount := range []int{1, 3} {
 		for _, kind := range []node.EventKind{node.EventDeadline, node.EventCut, node.EventDecision} {
 			for _, delay := range []time.Duration{0, 30 * time.Millisecond, 60 * time.Millisecond} {

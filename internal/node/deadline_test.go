@@ -18,6 +18,9 @@ func reportFalseDeadline(options *node.Options) {
 }
 
 func TestFalseDeadlineNeitherExcludesNorMisadvisesALab(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const period = 20 * time.Second
 	for _, test := range []struct{ fullCount, faultyCount int }{{13, 1}, {10, 3}} {
 		t.Run(fmt.Sprintf("%d of %d full nodes", test.faultyCount, test.fullCount), func(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 // Round r fails its disk operation with index r-1, on more than f full nodes and a light node at once, until the
 // index exceeds the operations of a round.
 func TestRoundsSurviveTheFailureOfAnyDiskOperation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, Timeout: time.Hour}
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
 		// Rounds differ in their operations, since only some write a checkpoint.

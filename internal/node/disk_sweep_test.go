@@ -82,6 +82,9 @@ func runForReadsAndWrites(t *testing.T, test func(s *diskSweep)) {
 }
 
 func TestNoDiskFailureLosesAConfirmedUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runForReadsAndWrites(t, func(s *diskSweep) {
 		w := s.w
 		s.run(func(arm, disarm func()) {
@@ -149,6 +152,9 @@ func TestNoDiskFailureLosesThePinOfAConfirmedRollbackApproval(t *testing.T) {
 }
 
 func TestCatchUpSurvivesTheFailureOfAnyDiskOperation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const lastRound = 5
 	for _, failsReads := range []bool{false, true} {
 		t.Run(fmt.Sprint("failsReads=", failsReads), func(t *testing.T) {

@@ -125,6 +125,9 @@ func TestConflictingHistoryIsReportedWithItsProof(t *testing.T) {
 }
 
 func TestLostArchiveSegmentIsFetchedAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.WaitForRound(130)

@@ -102,6 +102,9 @@ func TestOperatorsSkipARoundWhosePiecesAreLostEverywhere(t *testing.T) {
 }
 
 func TestRollbackIsApprovedOnlyWithItsCheckpoint(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runWithStripeCounts(t, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		hashes := map[uint64]signing.Hash{}

@@ -87,6 +87,9 @@ func TestPayloadsDamagedAfterTheirEndorsementAreFetchedAgain(t *testing.T) {
 }
 
 func TestDamagedPinsAndAggregatesAreFetchedAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runWithStripeCounts(t, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		lab, weights := w.Labs[1], map[uint64][]byte{}

@@ -36,6 +36,9 @@ var recoveryKinds = []string{
 // Each seed fails up to f full nodes and up to two light nodes, the first in a way that cycles through recoveryKinds.
 // They may be cut off, with other full nodes, before and after they return. No operator passes a flag.
 func TestRandomRecoveries(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for seed := range *recoverySeedCount {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		fullNodeCount := []int{4, 4, 4, 7, 7, 7, 7, 10, 10, 19}[random.IntN(10)]

@@ -22,6 +22,9 @@ import (
 )
 
 func TestReadOutageOnAllNodesLosesNoRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, prefix := range []string{"", "archive", "wal"} {
 		for _, failsWrites := range []bool{false, true} {
 			t.Run(fmt.Sprintf("prefix=%s,failsWrites=%t", prefix, failsWrites), func(t *testing.T) {

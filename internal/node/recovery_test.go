@@ -59,6 +59,9 @@ func TestPowerLossOnAllNodesKeepsEveryDecision(t *testing.T) {
 }
 
 func TestLostDiskAbstainsAndReturns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	type testCase struct {
 		index   int
 		prepare func(w *nodetest.Network, lab *nodetest.Lab, old *memoryfs.FS) signer.Recovery
@@ -218,6 +221,9 @@ func TestWALCutAnywhereNeverForksTheNode(t *testing.T) {
 }
 
 func TestFailedWriteStopsSigningUntilTheDiskRecovers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		for _, lab := range w.Labs[3:] {
@@ -275,6 +281,9 @@ func TestInventedRoundNeitherMovesNorBlocksANode(t *testing.T) {
 }
 
 func TestFullNodeRestartsWithAllItsNeighborsDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const fullNodeCount = 40
 	nodetest.Run(t, nodetest.Options{Labs: fullNodeCount, FullNodes: fullNodeCount, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		lab := w.Labs[fullNodeCount-1]

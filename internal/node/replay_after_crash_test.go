@@ -87,6 +87,9 @@ func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bo
 
 // See journal/bugs/bug-crash-loses-replay-digests.md.
 func TestReplayIsRejectedAfterACrashBetweenDecisionAndModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for name, kind := range map[string]genesis.TensorKind{"sign digests": genesis.Trained, "averaged digests": genesis.Averaged} {
 		t.Run(name+" without a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, false) })
 		t.Run(name+" with a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, true) })

@@ -245,6 +245,9 @@ func TestListedModelsAreReadableAfterARestart(t *testing.T) {
 }
 
 func TestDemotedNodeKeepsItsCheckpointsUntilTheyExpire(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		runRounds(w, 1, 22)
@@ -262,6 +265,9 @@ func TestDemotedNodeKeepsItsCheckpointsUntilTheyExpire(t *testing.T) {
 }
 
 func TestDemotedNodeKeepsItsCheckpointsAcrossAKeyReplacement(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		lab, newKey := w.Labs[4], testnetwork.NewKey(100)
 		runRoundWithAmendment := func(round uint64, amendment string) {
@@ -307,6 +313,9 @@ func TestJoiningLightNodeFetchesNoOlderCheckpoint(t *testing.T) {
 }
 
 func TestLongerModelRoundsSurviveTheReplacementOfEveryDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: time.Hour}
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
 		setRetention := func(options *node.Options) { options.Retention.ModelRounds = 20 }

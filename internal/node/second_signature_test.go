@@ -30,6 +30,9 @@ func getOutcome(w *nodetest.Network, round uint64, lab *nodetest.Lab) certificat
 }
 
 func TestFrozenHostThatWakesYieldsToItsReplacement(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runForBothRoles(t, nodetest.ShortPeriod, func(t *testing.T, w *nodetest.Network, lab *nodetest.Lab) {
 		w.WaitForAccept(lab)
 		replacement := lab.Clone()
@@ -48,6 +51,9 @@ func TestFrozenHostThatWakesYieldsToItsReplacement(t *testing.T) {
 }
 
 func TestOneOfTwoCopiesThatStartTogetherSigns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runForBothRoles(t, nodetest.ShortPeriod, func(t *testing.T, w *nodetest.Network, lab *nodetest.Lab) {
 		w.WaitForAccept(lab)
 		w.Labs[1].Stop()
@@ -62,6 +68,9 @@ func TestOneOfTwoCopiesThatStartTogetherSigns(t *testing.T) {
 
 // With 40 full nodes the minority is as large as the sample that founders ask.
 func TestInitializedDisksInAMinoritySignNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, fullNodeCount := range []int{10, 40} {
 		t.Run(fmt.Sprint(fullNodeCount, " full nodes"), func(t *testing.T) {
 			options := nodetest.Options{Labs: fullNodeCount + 1, FullNodes: fullNodeCount, Period: nodetest.LongPeriod}

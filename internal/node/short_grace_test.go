@@ -59,6 +59,9 @@ func (c shortGraceCase) requireConnectedLabsAccepted(t *testing.T) {
 
 // See journal/bugs/bug-uneven-updates-miss-short-grace.md.
 func TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const shortPeriod = 12 * time.Second
 	t.Run("even updates", shortGraceCase{period: shortPeriod, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
 	t.Run("running heavy lab", shortGraceCase{period: shortPeriod, isUneven: true}.requireConnectedLabsAccepted)

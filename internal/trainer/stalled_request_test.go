@@ -52,6 +52,9 @@ func runWithStalledRequest(t *testing.T, stalledSuffix string, idleTimeout time.
 }
 
 func TestTrainerContinuesAfterUnansweredRequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, suffix := range []string{"status?round=1&wait=30000ms", "models/0?wait=30000ms", "status?round=0&wait=0ms", "update", "loss"} {
 		t.Run(suffix, func(t *testing.T) {
 			t.Parallel()

@@ -30,6 +30,9 @@ func startOutage(t *testing.T, retransmissionLimit time.Duration) (s *star, bulk
 }
 
 func TestOutageRaisesNoRetransmissionTimeoutAboveTheLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	t.Parallel()
 	if _, err := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms"); err != nil {
 		t.Skip("the kernel lacks TCP_RTO_MAX_MS")
@@ -51,6 +54,9 @@ func TestOutageRaisesNoRetransmissionTimeoutAboveTheLimit(t *testing.T) {
 
 // The limit of 2 minutes is that of Linux before 6.15.
 func TestLinkInALongBackoffIsReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	t.Parallel()
 	s, bulk := startOutage(t, 2*time.Minute)
 	waitUntil(t, "the retransmission timeout exceeds 4 s", bulk.control.isInLongBackoff)

@@ -10,6 +10,7 @@ import pytest
 
 from jinhollow_verify import InvalidDocumentError, parse_documents, parse_genesis, stream, verify_document
 
+pytestmark = pytest.mark.quick
 DIRECTORY = Path(__file__).parent / "version4"
 GENESIS = parse_genesis((DIRECTORY / "genesis.toml").read_bytes())
 TEXT = json.dumps(json.loads((DIRECTORY / "documents.json").read_text()))

@@ -8,6 +8,7 @@ import pytest
 from jinhollow_verify import InvalidDocumentError, parse_documents, parse_genesis, verify_document
 from jinhollow_verify.ed25519 import verify_signature
 
+pytestmark = pytest.mark.quick
 STORED_NETWORK = Path(__file__).parents[2] / "cmd/jinhollow/testdata/network-0.2.0.tar.xz"
 
 

@@ -128,10 +128,18 @@ func verifyRecord(t *testing.T, r record, directory string) *checker {
 }
 
 // TestNodeProcesses runs nodes as operators do, and kills, pauses, partitions and rolls them back.
-func TestNodeProcesses(t *testing.T) { runFaults(t, faults) }
+func TestNodeProcesses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	runFaults(t, faults)
+}
 
 // TestRecoveries damages files, replaces hosts and rolls the model back. With -faults it mixes in all other faults.
 func TestRecoveries(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	if *faultCount > 0 {
 		runFaults(t, slices.Concat(recoveryFaults, recoveryFaults, faults))
 	} else {

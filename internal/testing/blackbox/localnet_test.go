@@ -52,6 +52,9 @@ fault = [
 
 // TestLocalnet adds what only localnet can inject: Byzantine nodes and the loss of unsynced writes.
 func TestLocalnet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	w, directory := newWorkload(t)
 	random := rand.New(rand.NewPCG(*seed, 2<<32))
 	kinds := []string{"silent", "wrong_model", "fork", "endorse_all", "split_votes", "frame", "lie_to_joiner", "censor", "slow_serve"}
@@ -86,6 +89,9 @@ adversary = [{kind = "equivocate", nodes = "5", rounds = "1-"}, {kind = "equivoc
 
 // TestBansEscalateUntilUnban follows a lab that equivocates whenever it can: it gets 4 rounds, then 32, which a vote ends, then 4.
 func TestBansEscalateUntilUnban(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	w, directory := newWorkload(t)
 	runDirectory := startLocalnet(w, directory, fmt.Sprintf(banScenario, *seed, roundPeriod))
 	w.record.unreliableLabs, w.record.selfSigningLabs = map[int]bool{5: true, 6: true}, []int{5}

@@ -27,6 +27,9 @@ func (n *network) countStoringNodes(author int, data []byte) (count int) {
 
 // TestUpdatesAreSealedUntilTheRoundCloses searches the disks of the full nodes for the updates of a full and a light node.
 func TestUpdatesAreSealedUntilTheRoundCloses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	w, directory := newWorkload(t)
 	n := startNetwork(w, directory, 4, 1, "stripes=1", "round_period=10m")
 	genesis, keys := readGenesis(t, directory), readPrivateKeys(t, directory)

@@ -13,6 +13,9 @@ import (
 
 // Labs 3 and 4 get SIGTERM after their 202, and are not started again. The round closes once the others have published.
 func TestFirstSignalDeliversTheUpdateAndSecondStopsAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	w, directory := newWorkload(t)
 	n := startNetwork(w, directory, 4, 2, "stripes=1", "round_period=1m")
 	publishUpdates := func(labs ...int) {

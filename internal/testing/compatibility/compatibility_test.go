@@ -7,6 +7,9 @@ import (
 )
 
 func TestRoundsOfEarlierVersionsEqualThoseOfTheirReleases(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for version, commit := range map[int]string{1: "64d0f80", 2: "5a2b924", 3: "dfec6be"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()

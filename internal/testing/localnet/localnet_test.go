@@ -100,6 +100,9 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 }
 
 func TestShortScenarios(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	paths, _ := filepath.Glob("../../../scenarios/short/*.toml")
 	if len(paths) == 0 {
 		t.Fatal("no scenario found")
@@ -192,6 +195,9 @@ func TestNodeKilledFromOutsideRestartsWithItsCommand(t *testing.T) {
 }
 
 func TestRecordsOfSeveralHostsMerge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	t.Parallel()
 	const scenarioText = "labs = 6\nfull_nodes = 4\nrounds = 3\n[model]\ntrainer = 'synthetic'\n[[link]]\nround_trip = '10ms'"
 	lease, err := leasePorts(4)
