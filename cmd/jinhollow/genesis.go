@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -30,6 +32,8 @@ type genesisCreateCommand struct {
 	Model   []string                    `xor:"model" required:"" sep:"none" placeholder:"FILE" help:"The initial model: a safetensors file, a shard index, a Hugging Face directory or an exported checkpoint. Repeat it for shards."`
 	Builtin bool                        `xor:"model" required:"" help:"Use the built-in model, and write model.safetensors and recipe.json beside the genesis file."`
 	Recipe  string                      `placeholder:"FILE" help:"A file that describes what the labs train (default: genesis recipe of a Hugging Face directory). With --builtin, JSON that overrides keys of the default recipe."`
+	Tie     map[string]string           `placeholder:"ALIAS=TARGET" help:"Declare a second name of a tensor, unless config.json or jinhollow.save_model has. Repeatable."`
+	Local   []string                    `sep:"none" placeholder:"NAME" help:"Declare a tensor that each lab keeps to itself, such as a pruning mask. Repeatable."`
 	Weight  map[genesis.Participant]int `placeholder:"PARTICIPANT=WEIGHT" help:"A lab's compute, in place of the weight in its entry. Repeatable."`
 	Set     map[string]string           `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s. Repeatable."`
 	Output  string                      `short:"o" default:"genesis.toml" placeholder:"FILE" help:"File to create (default: ${default})."`
@@ -101,6 +105,9 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 	if err != nil {
 		return initialModel{}, err
 	}
+	if c.Builtin && c.hasDeclarations() {
+		return initialModel{}, inputErrorf("--tie and --local need --model")
+	}
 	if c.Builtin {
 		builtin := trainer.DefaultRecipe()
 		if c.Recipe != "" {
@@ -120,13 +127,41 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 	}
 	defer files.Close()
 	for _, tensor := range files.Untrained {
-		fmt.Fprintf(os.Stderr, "tensor %q is not part of the model, because it %s; model export --template restores it\n", tensor.Name, tensor.Reason)
+		fmt.Fprintf(os.Stderr, "tensor %q is local, because it %s; model export --template restores it\n", tensor.Name, tensor.Reason)
+	}
+	if err := c.declareTensors(files); err != nil {
+		return initialModel{}, err
 	}
 	tensors, state, err := model.ReadInitialState(files.NewReader(), version, nil)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model %s: %w", strings.Join(c.Model, ", "), err)
 	}
+	for _, tensor := range tensors {
+		if tensor.Kind == genesis.Alias {
+			fmt.Fprintf(os.Stderr, "tensor %q is an alias of %q\n", tensor.Name, tensor.Target)
+		}
+	}
 	return initialModel{tensors, state, recipe}, nil
+}
+
+func (c *genesisCreateCommand) hasDeclarations() bool { return len(c.Tie)+len(c.Local) > 0 }
+
+func (c *genesisCreateCommand) declareTensors(files *safetensors.Files) error {
+	if files.IsCheckpoint() && c.hasDeclarations() {
+		return inputErrorf("--tie and --local cannot change the tensors of a checkpoint file; export its weights as safetensors")
+	}
+	for _, name := range c.Local {
+		if !files.HasTensor(name) { // A misspelled name would leave the intended tensor trained.
+			fmt.Fprintf(os.Stderr, "local tensor %q is not in the model's files\n", name)
+		}
+		files.DeclareLocal(name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Tie)) {
+		if err := files.DeclareAlias(name, c.Tie[name]); err != nil {
+			return inputErrorf("--tie: %w", err)
+		}
+	}
+	return nil
 }
 
 func (m initialModel) writeFiles(directory string) error {

@@ -3,11 +3,16 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func init() {
@@ -49,7 +54,16 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		}
 		c.Round = &status.FinalizedRound
 	}
+	network, err := client.GetNetwork(ctx)
+	if err != nil {
+		return err
+	}
 	writeOutput := replaceFile
+	if !c.Checkpoint && slices.ContainsFunc(network.Model.Tensors, func(tensor genesis.Tensor) bool { return tensor.Kind == genesis.Alias }) {
+		writeOutput = func(path string, weights io.Reader) (int64, error) {
+			return writeEditedWeights(path, weights, func(exported *safetensors.Files) (io.Reader, error) { return exported.FillAliases(), nil })
+		}
+	}
 	if c.Template != "" {
 		if err := checkTemplate(ctx, client, c.Template); err != nil {
 			return err
@@ -74,6 +88,25 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 	}
 	return c.printResult(map[string]any{"round": *c.Round, "file": c.Output, "bytes": byteCount},
 		fmt.Sprintf("wrote the model after round %d to %s (%d bytes)\n", *c.Round, c.Output, byteCount))
+}
+
+// writeEditedWeights writes to path what edit makes of the downloaded weights.
+func writeEditedWeights(path string, weights io.Reader, edit func(exported *safetensors.Files) (io.Reader, error)) (int64, error) {
+	downloadPath := path + "." + rand.Text() + ".download"
+	if _, err := replaceFile(downloadPath, weights); err != nil {
+		return 0, err
+	}
+	defer os.Remove(downloadPath)
+	exported, err := safetensors.OpenFiles(downloadPath)
+	if err != nil {
+		return 0, err
+	}
+	defer exported.Close()
+	edited, err := edit(exported)
+	if err != nil {
+		return 0, err
+	}
+	return replaceFile(path, edited)
 }
 
 type modelRecipeCommand struct {

@@ -48,21 +48,13 @@ func (c *modelExportCommand) writeMergedWeights(path string, weights io.Reader) 
 		return 0, inputErrorf("--template: %w", err)
 	}
 	defer template.Close()
-	downloadPath := path + ".download"
-	if _, err := replaceFile(downloadPath, weights); err != nil {
-		return 0, err
-	}
-	defer os.Remove(downloadPath)
-	exported, err := safetensors.OpenFiles(downloadPath)
-	if err != nil {
-		return 0, err
-	}
-	defer exported.Close()
-	merged, err := template.ReplaceWeights(exported)
-	if err != nil {
-		return 0, inputErrorf("--template %s: %w", c.Template, err)
-	}
-	return replaceFile(path, merged)
+	return writeEditedWeights(path, weights, func(exported *safetensors.Files) (io.Reader, error) {
+		merged, err := template.ReplaceWeights(exported)
+		if err != nil {
+			return nil, inputErrorf("--template %s: %w", c.Template, err)
+		}
+		return merged, nil
+	})
 }
 
 // copyAuxiliaryFiles copies the configuration, the tokenizer and the code.

@@ -22,7 +22,7 @@ func matchCheckpoint(config *genesis.Config, results []certificate.Result, file 
 	}
 	// The model hash covers the values, and the genesis file their names and shapes.
 	isSameTensor := func(a, b genesis.Tensor) bool {
-		return a.Name == b.Name && a.Kind == b.Kind && slices.Equal(a.Shape, b.Shape)
+		return a.Name == b.Name && a.Kind == b.Kind && a.Target == b.Target && slices.Equal(a.Shape, b.Shape)
 	}
 	if !slices.EqualFunc(tensors, config.Model.Tensors, isSameTensor) {
 		return nil, signing.Hash{}, fmt.Errorf("%s describes other tensors than the genesis file", file.Name())

@@ -24,7 +24,7 @@ var layerTensorPattern = regexp.MustCompile(`\.\d+\.|(^|\.)mtp[._]`)
 // embeddingPattern matches the names that Transformers ties. Other tensors may only start with equal values.
 var embeddingPattern = regexp.MustCompile(`(^|\.)((lm_head|embed_(tokens|in|out)|wte|(word_)?embeddings|shared)\.weight|predictions\.(decoder\.)?(weight|bias))$`)
 
-// OpenModel is safetensors.OpenFiles without the copies of tied embeddings, which a network would advance independently.
+// OpenModel is safetensors.OpenFiles with the tied embeddings as aliases. A network would advance their copies independently.
 // It keeps the copies in networkTensors, since a network that an earlier release founded has them.
 func OpenModel(paths []string, networkTensors []genesis.Tensor) (*safetensors.Files, error) {
 	files, err := safetensors.OpenFiles(paths...)
@@ -33,11 +33,31 @@ func OpenModel(paths []string, networkTensors []genesis.Tensor) (*safetensors.Fi
 	}
 	config := readConfigBeside(paths[0], "config.json")
 	isTied := func(name string, shape []int) bool { return isTiedEmbedding(config, name, shape) }
-	if err := files.OmitCopies(isTied, networkTensors); err != nil {
+	if err := cmp.Or(files.TieCopies(isTied, networkTensors), tieOmittedHead(files, config)); err != nil {
 		files.Close()
 		return nil, err
 	}
 	return files, nil
+}
+
+// outputHeads names the output layer of a causal language model, by the name of its input embedding.
+var outputHeads = map[string]string{
+	"model.embed_tokens.weight": "lm_head.weight", "transformer.wte.weight": "lm_head.weight", "gpt_neox.embed_in.weight": "embed_out.weight",
+}
+
+var causalModelPattern = regexp.MustCompile(`^\[\w+(ForCausalLM|LMHeadModel)\]$`)
+
+// tieOmittedHead declares the tied output layer that save_pretrained has omitted, unless custom code may name it otherwise.
+func tieOmittedHead(files *safetensors.Files, config map[string]any) error {
+	if !causalModelPattern.MatchString(fmt.Sprint(config["architectures"])) || config["auto_map"] != nil || config["tie_word_embeddings"] == false {
+		return nil
+	}
+	for embedding, head := range outputHeads {
+		if files.HasTensor(embedding) && !files.HasTensor(head) {
+			return files.DeclareAlias(head, embedding)
+		}
+	}
+	return nil
 }
 
 // CheckTrainable returns an error if the weights at path are not the parameters that a lab would train, or if

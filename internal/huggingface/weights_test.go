@@ -31,7 +31,7 @@ func openTestModel(t *testing.T, config string, values []float32, networkTensors
 	return files
 }
 
-func TestOnlyCopiesOfTiedEmbeddingsAreOmitted(t *testing.T) {
+func TestOnlyCopiesOfTiedEmbeddingsAreAliases(t *testing.T) {
 	equal, distinct := slices.Repeat([]float32{1, 2}, 5), []float32{1, 2, 1, 2, 3, 4, 1, 2, 1, 2}
 	for _, test := range []struct {
 		config         string
@@ -50,11 +50,36 @@ func TestOnlyCopiesOfTiedEmbeddingsAreOmitted(t *testing.T) {
 		{`[]`, equal, nil, nil},
 	} {
 		var names []string
-		for _, tensor := range openTestModel(t, test.config, test.values, test.networkTensors).Untrained {
-			names = append(names, tensor.Name)
+		tensors, _, err := safetensors.Read(openTestModel(t, test.config, test.values, test.networkTensors).NewReader(), nil)
+		for _, tensor := range tensors {
+			if tensor.Target == "model.embed_tokens.weight" {
+				names = append(names, tensor.Name)
+			}
 		}
-		if !slices.Equal(names, test.expected) {
-			t.Errorf("config %s with %d network tensors: omitted %q, expected %q", test.config, len(test.networkTensors), names, test.expected)
+		if err != nil || !slices.Equal(names, test.expected) {
+			t.Errorf("config %s with %d network tensors: the aliases are %q (error %v), expected %q", test.config, len(test.networkTensors), names, err, test.expected)
+		}
+	}
+}
+
+func TestOmittedOutputLayerIsAnAliasIfTheConfigurationTiesIt(t *testing.T) {
+	var encoded bytes.Buffer
+	if err := safetensors.Write(&encoded, equalTensors[3:4], []float32{1, 2}); err != nil {
+		t.Fatal(err)
+	}
+	for config, isTied := range map[string]bool{
+		`{"architectures": ["LlamaForCausalLM"], "tie_word_embeddings": true}`:  true,
+		`{"architectures": ["LlamaForCausalLM"], "tie_word_embeddings": false}`: false,
+		`{"architectures": ["LlamaForSequenceClassification"]}`:                 false,
+		`{"architectures": ["OwnForCausalLM"], "auto_map": {}}`:                 false,
+	} {
+		files, err := OpenModel([]string{createDirectory(t, map[string]string{"config.json": config, "model.safetensors": encoded.String()})}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer files.Close()
+		if files.HasTensor("lm_head.weight") != isTied {
+			t.Errorf("config %s: lm_head.weight is an alias: %t, expected %t", config, !isTied, isTied)
 		}
 	}
 }

@@ -18,14 +18,13 @@ const CheckpointFileMagic = "JHCP"
 
 // Files is a model on disk: one or more safetensors shards, or one checkpoint file.
 type Files struct {
-	// Untrained lists the tensors that cannot be part of a network's model.
+	// Untrained lists the tensors whose values a network cannot carry. They are local.
 	Untrained []UntrainedTensor
 
 	files      []*os.File
 	tensors    map[string]fileTensor
 	checkpoint *os.File
-	// originals maps each copy that OmitCopies has found to the tensor that stands for it.
-	originals map[string]string
+	declared   declarations
 }
 
 // UntrainedTensor is a tensor that Files.NewReader omits. Reason continues the words "because it".
@@ -44,7 +43,7 @@ func (t fileTensor) newReader() io.Reader {
 // OpenFiles opens the model that paths hold together. A path is a safetensors file, a shard index, a Hugging Face
 // directory or a checkpoint file.
 func OpenFiles(paths ...string) (*Files, error) {
-	files := &Files{tensors: map[string]fileTensor{}, originals: map[string]string{}}
+	files := &Files{tensors: map[string]fileTensor{}, declared: declarations{}}
 	if err := files.addPaths(paths); err != nil {
 		files.Close()
 		return nil, err
@@ -53,6 +52,9 @@ func OpenFiles(paths ...string) (*Files, error) {
 	for _, name := range slices.Sorted(maps.Keys(files.tensors)) {
 		if reason := explainUntrained(decoder, name, files.tensors[name]); reason != "" {
 			files.Untrained = append(files.Untrained, UntrainedTensor{name, reason})
+			if files.declared[name].HasValues() {
+				files.DeclareLocal(name)
+			}
 		}
 	}
 	return files, nil
@@ -93,7 +95,7 @@ func (f *Files) addPaths(paths []string) error {
 		}
 	}
 	var parameterCount int64
-	for _, tensor := range f.tensors {
+	for _, tensor := range f.selectTrained() {
 		if tensor.isFloat() {
 			parameterCount += 8 * tensor.getByteCount() / int64(dataTypes[tensor.DType].bitCount)
 		}
@@ -107,10 +109,15 @@ func (f *Files) addFile(file *os.File) error {
 		f.checkpoint = file
 		return nil
 	}
-	header, _, err := readHeader(file)
+	header, metadata, err := readHeader(file)
 	if err != nil {
 		return err
 	}
+	declared, err := decodeDeclarations(metadata)
+	if err != nil {
+		return err
+	}
+	maps.Copy(f.declared, declared)
 	dataOffset, offsetError := file.Seek(0, io.SeekCurrent)
 	size, sizeError := file.Seek(0, io.SeekEnd)
 	if err := errors.Join(offsetError, sizeError); err != nil {
@@ -175,49 +182,75 @@ func isAdditiveMask(decoder *tensorDecoder, name string, tensor fileTensor) bool
 	return err == nil && hasMaskedValue
 }
 
+// IsCheckpoint reports whether the model is a checkpoint file, which describes its tensors itself.
+func (f *Files) IsCheckpoint() bool { return f.checkpoint != nil }
+
 // NewReader returns the input of model.ReadInitialState: the checkpoint file, or the shards as one safetensors file
-// without the untrained tensors.
+// without the data of aliases and local tensors.
 func (f *Files) NewReader() io.Reader {
-	if f.checkpoint != nil {
+	if f.IsCheckpoint() {
 		return io.NewSectionReader(f.checkpoint, 0, math.MaxInt64)
 	}
-	return mergeTensors(f.selectTrained())
+	return mergeTensors(f.selectTrained(), f.declared)
 }
 
 func (f *Files) selectTrained() map[string]fileTensor {
 	tensors := maps.Clone(f.tensors)
-	for _, tensor := range f.Untrained {
-		delete(tensors, tensor.Name)
-	}
+	maps.DeleteFunc(tensors, func(name string, _ fileTensor) bool { return !f.declared[name].HasValues() })
 	return tensors
 }
 
-// ReplaceWeights returns f as one safetensors file in which the tensors of exported replace the trained ones.
-// A copy gets the values of its original, also if exported has the copy.
+// FillAliases returns f as one safetensors file in which each alias has the values of its target.
+func (f *Files) FillAliases() io.Reader {
+	tensors := maps.Clone(f.tensors)
+	for name, tensor := range f.declared {
+		if target, found := f.tensors[tensor.Target]; found {
+			tensors[name] = target
+		}
+	}
+	return mergeTensors(tensors, f.declared)
+}
+
+// ReplaceWeights returns f as one safetensors file in which the tensors of exported replace the trained ones. A stored
+// tensor that either declares an alias gets the values of its target, also if exported has values for it.
 func (f *Files) ReplaceWeights(exported *Files) (io.Reader, error) {
-	tensors, trained := maps.Clone(f.tensors), f.selectTrained()
+	merged := Files{tensors: maps.Clone(f.tensors), declared: maps.Clone(f.declared)}
+	for name, tensor := range exported.declared {
+		_, hasValues := exported.tensors[name] // OpenFiles takes a trained tensor that looks like a mask for a local one.
+		if tensor.Kind == genesis.Alias {
+			delete(merged.declared, tensor.Target)
+			merged.setAlias(name, tensor.Target)
+		} else if !hasValues {
+			merged.declared[name] = tensor
+		}
+	}
+	trained := merged.selectTrained()
 	for _, name := range slices.Sorted(maps.Keys(exported.tensors)) {
-		if _, isCopy := f.originals[name]; isCopy {
+		if merged.declared[name].Kind == genesis.Alias {
 			continue
 		}
 		tensor := exported.tensors[name]
 		if original, found := trained[name]; !found || !slices.Equal(original.Shape, tensor.Shape) {
 			return nil, fmt.Errorf("it has no tensor %q of shape %v, so it did not found the network", name, tensor.Shape)
 		}
-		tensors[name] = tensor
+		if merged.tensors[name] = tensor; exported.declared[name].HasValues() {
+			merged.declared[name] = exported.declared[name]
+		}
 		delete(trained, name)
 	}
 	if len(trained) > 0 {
 		return nil, fmt.Errorf("its tensor %.200q is not in the network's model", slices.Sorted(maps.Keys(trained))[0])
 	}
-	for name, original := range f.originals {
-		tensors[name] = tensors[original]
+	for name := range merged.tensors {
+		if target, found := merged.tensors[merged.declared[name].Target]; found {
+			merged.tensors[name] = target
+		}
 	}
-	return mergeTensors(tensors), nil
+	return mergeTensors(merged.tensors, merged.declared), nil
 }
 
 // mergeTensors returns one safetensors file. Wider dtypes come first, so that every tensor is aligned.
-func mergeTensors(tensors map[string]fileTensor) io.Reader {
+func mergeTensors(tensors map[string]fileTensor, declared declarations) io.Reader {
 	names := slices.Sorted(maps.Keys(tensors))
 	slices.SortStableFunc(names, func(a, b string) int {
 		return dataTypes[tensors[b].DType].bitCount - dataTypes[tensors[a].DType].bitCount
@@ -230,6 +263,6 @@ func mergeTensors(tensors map[string]fileTensor) io.Reader {
 		header[name], position = info, info.DataOffsets[1]
 		readers = append(readers, tensors[name].newReader())
 	}
-	readers[0] = bytes.NewReader(header.encode(0))
+	readers[0] = bytes.NewReader(header.encode(declared, 0))
 	return io.MultiReader(readers...)
 }

@@ -3,7 +3,6 @@ package safetensors
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -72,15 +71,6 @@ func TestFilesRefuseIncompleteModels(t *testing.T) {
 
 func TestReplaceWeightsKeepsUntrainedTensors(t *testing.T) {
 	writeShards(t)
-	openContent := func(reader io.Reader) *Files {
-		path := filepath.Join(t.TempDir(), "file")
-		if err := os.WriteFile(path, must(io.ReadAll(reader)), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		files := must(OpenFiles(path))
-		t.Cleanup(files.Close)
-		return files
-	}
 	template := must(OpenFiles("."))
 	defer template.Close()
 	var exported bytes.Buffer
@@ -89,22 +79,23 @@ func TestReplaceWeightsKeepsUntrainedTensors(t *testing.T) {
 	if err := Write(&exported, tensors, expected); err != nil {
 		t.Fatal(err)
 	}
-	merged := openContent(must(template.ReplaceWeights(openContent(&exported))))
+	merged := openContent(t, must(template.ReplaceWeights(openContent(t, &exported))))
 	_, weights, err := Read(merged.NewReader(), nil)
 	if err != nil || !slices.Equal(weights, expected) || !reflect.DeepEqual(merged.Untrained, template.Untrained) {
 		t.Errorf("weights are %v and untrained tensors %v (error %v)", weights, merged.Untrained, err)
 	}
-	_, err = template.ReplaceWeights(openContent(bytes.NewReader(buildFile(smallHeader, expected[:3]))))
+	_, err = template.ReplaceWeights(openContent(t, bytes.NewReader(buildFile(smallHeader, expected[:3]))))
 	if err == nil || !strings.Contains(err.Error(), `tensor "c" is not in the network's model`) {
 		t.Errorf("error for another model is %v", err)
 	}
 }
 
 func TestReadsFloat8(t *testing.T) {
-	file := buildFile(`{"a":{"dtype":"F8_E4M3","shape":[4],"data_offsets":[0,4]},"b":{"dtype":"F8_E5M2","shape":[2],"data_offsets":[4,6]}}`,
-		[]byte{0x30, 0xfe, 0x01, 0x08, 0x3e, 0xfb})
+	file := buildFile(`{"a":{"dtype":"F8_E4M3","shape":[4],"data_offsets":[0,4]},"b":{"dtype":"F8_E5M2","shape":[2],"data_offsets":[4,6]},`+
+		`"c":{"dtype":"F8_E4M3FNUZ","shape":[3],"data_offsets":[6,9]},"d":{"dtype":"F8_E5M2FNUZ","shape":[3],"data_offsets":[9,12]}}`,
+		[]byte{0x30, 0xfe, 0x01, 0x08, 0x3e, 0xfb, 0x01, 0x40, 0xff, 0x01, 0x42, 0xff})
 	_, actual, err := Read(bytes.NewReader(file), nil)
-	if expected := []float32{0.5, -448, 0x1p-9, 0x1p-6, 1.5, -57344}; err != nil || !slices.Equal(actual, expected) {
+	if expected := []float32{0.5, -448, 0x1p-9, 0x1p-6, 1.5, -57344, 0x1p-10, 1, -240, 0x1p-17, 1.5, -57344}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("values are %v (error %v), expected %v", actual, err, expected)
 	}
 }

@@ -11,14 +11,10 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-
-	"github.com/jinhollow/jinhollow/genesis"
 )
 
 const (
 	metadataKey = "__metadata__"
-	// kindsKey is the metadata entry that maps tensor names to a genesis.TensorKind, as a JSON object.
-	kindsKey = "jinhollow_kinds"
 	// stepsKey is the metadata entry of an update that holds its number of optimizer steps.
 	stepsKey      = "steps"
 	maxDimensions = 64
@@ -33,7 +29,6 @@ type tensorInfo struct {
 	DType       string   `json:"dtype"`
 	Shape       []int    `json:"shape"`
 	DataOffsets [2]int64 `json:"data_offsets"`
-	kind        genesis.TensorKind
 }
 
 func (t tensorInfo) getByteCount() int64 { return t.DataOffsets[1] - t.DataOffsets[0] }
@@ -74,10 +69,6 @@ func decodeHeader(encoded []byte) (_ fileHeader, metadata map[string]string, _ e
 		}
 		delete(entries, metadataKey)
 	}
-	var kinds map[string]genesis.TensorKind
-	if err := json.Unmarshal([]byte(cmp.Or(metadata[kindsKey], "{}")), &kinds); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", kindsKey, err)
-	}
 	header := fileHeader{}
 	for name, entry := range entries {
 		var info tensorInfo
@@ -87,7 +78,6 @@ func decodeHeader(encoded []byte) (_ fileHeader, metadata map[string]string, _ e
 		if _, found := dataTypes[info.DType]; !found {
 			return nil, nil, fmt.Errorf("tensor %.200q has the unknown dtype %.20q; convert it to F32", name, info.DType)
 		}
-		info.kind = kinds[name]
 		header[name] = info
 	}
 	return header, metadata, nil
@@ -123,24 +113,18 @@ func (h fileHeader) listNamesByOffset() []string {
 }
 
 // encode returns the length field and the header.
-func (h fileHeader) encode(stepCount int) []byte {
+func (h fileHeader) encode(declared declarations, stepCount int) []byte {
 	// Hugging Face loaders require the format key.
 	metadata := map[string]string{"format": "pt"}
 	if stepCount > 0 {
 		metadata[stepsKey] = strconv.Itoa(stepCount)
 	}
 	entries := map[string]any{metadataKey: metadata}
-	kinds := map[string]genesis.TensorKind{}
+	declared.addToMetadata(metadata)
 	for _, name := range h.listNamesByOffset() {
 		info := h[name]
 		info.Shape = append([]int{}, info.Shape...) // The shape of a scalar is [], not null.
 		entries[name] = info
-		if info.kind != genesis.Trained {
-			kinds[name] = info.kind
-		}
-	}
-	if len(kinds) > 0 {
-		metadata[kindsKey] = string(marshalJSON(kinds))
 	}
 	encoded := marshalJSON(entries)
 	encoded = append(encoded, "       "[:-len(encoded)&7]...)

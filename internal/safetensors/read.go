@@ -36,7 +36,7 @@ func GetMaxSize(parameterCount int) int64 {
 }
 
 // EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces.
-// It holds only the pieces in memory. The input has exactly the given tensors,
+// It holds only the pieces in memory. The input has exactly the given tensors that have values,
 // in any order, each with a floating-point dtype. Its metadata may have a step count.
 func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layout) ([][]byte, error) {
 	stored, metadata, err := readHeader(reader)
@@ -46,6 +46,11 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 	stepCount, err := strconv.ParseUint(cmp.Or(metadata[stepsKey], "0"), 10, 32)
 	if err != nil {
 		return nil, newFormatError("metadata %q is %.40q, expected an integer from 0 to %d", stepsKey, metadata[stepsKey], uint32(math.MaxUint32))
+	}
+	for _, tensor := range tensors {
+		if !tensor.HasValues() && stored[tensor.Name].isFloat() {
+			return nil, newFormatError("tensor %q has the kind %q, so an update must omit it", tensor.Name, tensor.Kind)
+		}
 	}
 	encoder := codec.NewEncoder(layout)
 	encoder.StepCount = uint32(stepCount)
@@ -60,8 +65,8 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 	return encoder.Finish()
 }
 
-// Read reads a parameter vector, as EncodeUpdate reads its input.
-// With nil tensors it takes the input's floating-point tensors, sorted by name. It returns
+// Read reads a parameter vector, as EncodeUpdate reads its input, but skips the data of an alias or a local tensor.
+// With nil tensors it takes the input's floating-point tensors and those that its metadata declares, sorted by name. It returns
 // the tensors that it used.
 func Read(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weights []float32, err error) {
 	tensors, err = ReadInto(reader, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
@@ -75,9 +80,9 @@ func Read(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weigh
 func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	allocate func([]genesis.Tensor) (store func(offset int, values []float32)),
 ) ([]genesis.Tensor, error) {
-	stored, _, err := readHeader(reader)
+	stored, metadata, err := readHeader(reader)
 	if err == nil && tensors == nil {
-		tensors, err = listTensors(stored)
+		tensors, err = listTensors(stored, metadata)
 	}
 	if err != nil {
 		return nil, err
@@ -92,14 +97,25 @@ func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	})
 }
 
-func listTensors(stored fileHeader) ([]genesis.Tensor, error) {
+func listTensors(stored fileHeader, metadata map[string]string) ([]genesis.Tensor, error) {
+	byName, err := decodeDeclarations(metadata)
+	if err != nil {
+		return nil, err
+	}
+	for name, info := range stored {
+		if declared := byName[name]; declared.HasValues() && info.isFloat() {
+			byName[name] = genesis.Tensor{Name: name, Shape: info.Shape, Kind: cmp.Or(declared.Kind, inferKind(name))}
+		}
+	}
 	var tensors []genesis.Tensor
-	for _, name := range slices.Sorted(maps.Keys(stored)) {
-		info := stored[name]
-		if !info.isFloat() {
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		tensor := byName[name]
+		if !tensor.HasValues() {
+			tensor.Shape = append([]int{}, stored[tensor.Target].Shape...)
+		} else if !stored[name].isFloat() {
 			continue
 		}
-		tensors = append(tensors, genesis.Tensor{Name: name, Shape: info.Shape, Kind: cmp.Or(info.kind, inferKind(name))})
+		tensors = append(tensors, tensor)
 	}
 	if err := (genesis.Model{Tensors: tensors}).Validate(); err != nil {
 		return nil, newFormatError("%v", err)
@@ -137,10 +153,8 @@ func readPart(reader io.Reader, buffer []byte, part string) error {
 func matchTensors(stored fileHeader, tensors []genesis.Tensor) (map[string]int, error) {
 	indexes := make(map[string]int, len(tensors))
 	for index, tensor := range tensors {
-		if !tensor.HasValues() {
-			continue
-		}
 		switch info, found := stored[tensor.Name]; {
+		case !tensor.HasValues():
 		case !found:
 			return nil, newFormatError("tensor %q of shape %v is missing", tensor.Name, tensor.Shape)
 		case !slices.Equal(info.Shape, tensor.Shape):
@@ -174,6 +188,9 @@ func readValues(reader io.Reader, stored fileHeader, tensors []genesis.Tensor,
 	for _, name := range stored.listNamesByOffset() {
 		index := indexes[name]
 		err := decoder.readTensor(reader, name, stored[name], func(start int, values []float32) error {
+			if !tensors[index].HasValues() {
+				return nil
+			}
 			return consume(offsets[index]+start, values)
 		})
 		if err != nil {

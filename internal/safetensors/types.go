@@ -15,6 +15,7 @@ type dataType struct {
 var dataTypes = map[string]dataType{
 	"F64": {64, decodeFloat64}, "F32": {32, decodeFloat32}, "F16": {16, decodeFloat16}, "BF16": {16, decodeBFloat16},
 	"F8_E5M2": {8, decodeFloat8E5M2}, "F8_E4M3": {8, decodeFloat8E4M3},
+	"F8_E5M2FNUZ": {8, newFNUZDecoder(2)}, "F8_E4M3FNUZ": {8, newFNUZDecoder(3)},
 
 	"BOOL": {8, nil}, "U8": {8, nil}, "I8": {8, nil}, "U16": {16, nil}, "I16": {16, nil},
 	"U32": {32, nil}, "I32": {32, nil}, "U64": {64, nil}, "I64": {64, nil}, "C64": {64, nil},
@@ -60,6 +61,23 @@ func decodeFloat8E4M3(encoded []byte, values []float32) {
 		values[index] = 256 * convertFloat16(sign<<8|magnitude<<7)
 		if magnitude == 0x7f {
 			values[index] = float32(math.NaN())
+		}
+	}
+}
+
+// newFNUZDecoder returns the decoder of an 8-bit format without infinities, whose negative zero is its only NaN. Its exponent
+// bias is larger by 1 than in IEEE 754.
+func newFNUZDecoder(mantissaBits int) func(encoded []byte, values []float32) {
+	var table [256]float32
+	for code := range 0x80 {
+		exponent, mantissa, bias := code>>mantissaBits, code%(1<<mantissaBits), 1<<(6-mantissaBits)
+		magnitude := float32(math.Ldexp(float64(min(exponent, 1)<<mantissaBits+mantissa), max(exponent, 1)-bias-mantissaBits))
+		table[code], table[0x80+code] = magnitude, -magnitude
+	}
+	table[0x80] = float32(math.NaN())
+	return func(encoded []byte, values []float32) {
+		for index := range values {
+			values[index] = table[encoded[index]]
 		}
 	}
 }

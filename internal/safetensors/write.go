@@ -13,17 +13,17 @@ import (
 // EncodeHeader returns the length field and the header of a float32 safetensors
 // file whose data section is the parameter vector.
 func EncodeHeader(tensors []genesis.Tensor, stepCount int) []byte {
-	header := fileHeader{}
+	header, declared := fileHeader{}, declarations{}
 	var position int64
 	for _, tensor := range tensors {
-		if !tensor.HasValues() {
+		if declared[tensor.Name] = tensor; !tensor.HasValues() {
 			continue
 		}
 		end := position + 4*int64(tensor.ElementCount())
-		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}, kind: tensor.Kind}
+		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}}
 		position = end
 	}
-	return header.encode(stepCount)
+	return header.encode(declared, stepCount)
 }
 
 // Write writes a parameter vector as float32 safetensors.
