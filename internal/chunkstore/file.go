@@ -26,10 +26,10 @@ const shrinkDivisor = 16
 
 const readRetryInterval = 5 * time.Second
 
-// errReadableAgain is reported as a disk failure, after which the node opens the round again and so recovers the chunks.
-var errReadableAgain = errors.New("chunks that were unreadable when the round opened are readable again")
+// errReadableAgain is reported as a disk failure, after which the node opens the round again and so recovers the segments.
+var errReadableAgain = errors.New("segments that were unreadable when the round opened are readable again")
 
-// chunkFile is a round's chunks, one update.Frame per fixed-size slot, in order of arrival.
+// chunkFile is a round's segments, one update.Frame per fixed-size slot, in order of arrival.
 //
 // It has no checksum and no header. Recovery verifies every slot's proof, whose leaf covers the format version, the
 // network and the round. That rejects torn, corrupt and left-over slots alike.
@@ -38,7 +38,7 @@ type chunkFile struct {
 	slotBytes int
 	// slotCount counts the allocated slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
-	// unreadableOffsets holds the slots that recoverChunks could not read.
+	// unreadableOffsets holds the slots that recoverSegments could not read.
 	unreadableOffsets []int64
 
 	// allocationLock keeps Reserve from overwriting a slot that is being allocated, and guards unwrittenSlots.
@@ -96,11 +96,11 @@ func (r *Round) openFile() error {
 		return err
 	}
 	r.file = &chunkFile{
-		File: file, slotBytes: r.GetFrameHeaderBytes() + r.ChunkBytes,
+		File: file, slotBytes: r.GetFrameHeaderBytes() + r.SegmentBytes,
 		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
 	}
 	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {
-		err = r.recoverChunks()
+		err = r.recoverSegments()
 	}
 	if err != nil {
 		file.Close()
@@ -121,9 +121,9 @@ func (s *Store) removeFilesBefore(round uint64) error {
 	return err
 }
 
-// recoverChunks indexes the valid slots of the chunk file. Any other read treats an error as a disk failure, which leads
-// here: a chunk that is still unreadable then is fetched again, but its slot is kept, because the file may have the only copy.
-func (r *Round) recoverChunks() error {
+// recoverSegments indexes the valid slots of the chunk file. Any other read treats an error as a disk failure, which leads
+// here: a segment that is still unreadable then is fetched again, but its slot is kept, because the file may have the only copy.
+func (r *Round) recoverSegments() error {
 	size, err := r.file.Size()
 	slotBytes := int64(r.file.slotBytes)
 	// The earlier process may not have synced its writes.
@@ -164,7 +164,7 @@ func (r *Round) recoverChunks() error {
 	return err
 }
 
-// retryUnreadableSlots reports errReadableAgain once one of file.unreadableOffsets has a chunk that the round still lacks.
+// retryUnreadableSlots reports errReadableAgain once one of file.unreadableOffsets has a segment that the round still lacks.
 func (r *Round) retryUnreadableSlots() {
 	buffer := make([]byte, r.file.slotBytes)
 	isReadable := func(offset int64) bool {
@@ -192,11 +192,11 @@ func (r *Round) retryUnreadableSlots() {
 
 // getBatchSize returns the number of frames that share one write or one message.
 func (f *chunkFile) getBatchSize() int {
-	return min(max(update.TargetChunkBytes/f.slotBytes, 1), maxFramesPerMessage)
+	return min(max(maxBatchBytes/f.slotBytes, 1), maxFramesPerMessage)
 }
 
 // storeFrames writes verified frames to consecutive slots, with one write.
-func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) error {
+func (r *Round) storeFrames(frames []update.Frame, roots []signing.Hash) error {
 	slotBytes := r.file.slotBytes
 	r.file.allocationLock <- struct{}{}
 	firstSlot := r.file.slotCount.Add(int64(len(frames))) - int64(len(frames))
@@ -221,17 +221,17 @@ func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) er
 	<-r.file.allocationLock
 	r.file.writeCount.Add(1)
 	for index, frame := range frames {
-		r.indexFrame(frame, chunkRoots[index], offset+int64(index*slotBytes))
+		r.indexFrame(frame, roots[index], offset+int64(index*slotBytes))
 	}
 	return nil
 }
 
-func (r *Round) indexFrame(frame update.Frame, chunkRoot signing.Hash, offset int64) {
-	id, chunk := frame.GetID(), newStoredChunk(frame, offset)
+func (r *Round) indexFrame(frame update.Frame, root signing.Hash, offset int64) {
+	id, segment := frame.GetID(), newStoredSegment(frame, offset)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if p := r.getPayload(id.ID); p.chunks[id.Index] == nil {
-		p.chunks[id.Index], p.chunkRoot = chunk, chunkRoot
+	if p := r.getPayload(id.ID); p.segments[id.Index] == nil {
+		p.segments[id.Index], p.root = segment, root
 	}
 }
 

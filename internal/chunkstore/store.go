@@ -1,7 +1,7 @@
-// Package chunkstore holds the sealed chunks of the open round on disk, and executes the jobs of package dispersal on them.
+// Package chunkstore holds the sealed segments of the open round on disk, and executes the jobs of package dispersal on them.
 //
-// No stored byte is sent, audited or aggregated without a check against the checksum that was taken when its chunk was
-// verified. A chunk that fails the check is forgotten and reported, so that the node fetches it again.
+// No stored byte is sent, audited or aggregated without a check against the checksum that was taken when its segment was
+// verified. A segment that fails the check is forgotten and its chunk reported, so that the node fetches it again.
 package chunkstore
 
 import (
@@ -47,8 +47,8 @@ type Options struct {
 	FS store.FS
 	// Directory holds one chunk file per round and the watermark file, and nothing else.
 	Directory string
-	// SendChunks sends a message of the payload channel, and blocks while the peer's connection is full.
-	SendChunks func(ctx context.Context, peer genesis.Participant, message []byte) error
+	// SendSegments sends a message of the payload channel, and blocks while the peer's connection is full.
+	SendSegments func(ctx context.Context, peer genesis.Participant, message []byte) error
 	// Notify tells the caller to call Round.TakeResults. It must not block.
 	Notify func()
 }
@@ -62,10 +62,10 @@ type Store struct {
 // New returns a Store without a round.
 func New(options Options) *Store { return &Store{Options: options} }
 
-// Arrival holds the arguments of dispersal.Round.HandleChunk.
+// Arrival holds the arguments of dispersal.Round.HandleSegment.
 type Arrival struct {
 	Peer     genesis.Participant
-	Chunk    update.ChunkID
+	Segment  update.SegmentID
 	IsStored bool
 }
 
@@ -85,8 +85,8 @@ type Results struct {
 // payload is what the round has of one payload. Its fields require Round.mutex.
 type payload struct {
 	isExpected bool
-	chunkRoot  signing.Hash
-	chunks     []*storedChunk // by index
+	root       signing.Hash
+	segments   []*storedSegment // by index
 	cipher     *update.Cipher
 }
 
@@ -104,8 +104,8 @@ type Round struct {
 
 	mutex    sync.Mutex
 	payloads map[update.ID]*payload
-	// uploads holds the unsent chunks of each peer that has a sending goroutine.
-	uploads    map[genesis.Participant][]update.ChunkID
+	// uploads holds the unsent segments of each peer that has a sending goroutine.
+	uploads    map[genesis.Participant][]update.SegmentID
 	audits     []auditJob
 	isAuditing bool
 	// pieceTimer expires at pieceDeadline. It is nil before the first audit is queued.
@@ -121,7 +121,7 @@ type Round struct {
 func (s *Store) OpenRound(format update.Format, auditor Auditor) (*Round, error) {
 	r := &Round{
 		Format: format, store: s, auditor: auditor,
-		payloads: map[update.ID]*payload{}, uploads: map[genesis.Participant][]update.ChunkID{},
+		payloads: map[update.ID]*payload{}, uploads: map[genesis.Participant][]update.SegmentID{},
 	}
 	if err := r.openFile(); err != nil {
 		return nil, fmt.Errorf("open the payloads of round %d: %w", format.Round, err)
@@ -208,7 +208,7 @@ func (r *Round) reportFailure(err error) error {
 // getPayload requires r.mutex.
 func (r *Round) getPayload(id update.ID) *payload {
 	if r.payloads[id] == nil {
-		r.payloads[id] = &payload{chunks: make([]*storedChunk, r.ChunkCount)}
+		r.payloads[id] = &payload{segments: make([]*storedSegment, r.SegmentCount)}
 	}
 	return r.payloads[id]
 }
@@ -219,8 +219,8 @@ func (r *Round) ListStored() map[update.ID]update.ChunkSet {
 	defer r.mutex.Unlock()
 	stored := map[update.ID]update.ChunkSet{}
 	for id, p := range r.payloads {
-		for index, chunk := range p.chunks {
-			if chunk != nil {
+		for index := range r.ChunkCount {
+			if start, end := r.GetSegmentRange(index); !slices.Contains(p.segments[start:end], nil) {
 				stored[id] |= 1 << index
 			}
 		}
@@ -228,12 +228,12 @@ func (r *Round) ListStored() map[update.ID]update.ChunkSet {
 	return stored
 }
 
-// StorePayload makes an own payload durable. It writes only the chunks that are absent or damaged.
+// StorePayload makes an own payload durable. It writes only the segments that are absent or damaged.
 func (r *Round) StorePayload(sealed *update.Payload) error {
 	return r.runIfOpen(func() error {
 		missingFrames := slices.DeleteFunc(slices.Clone(sealed.Frames), r.isIntact)
 		for frames := range slices.Chunk(missingFrames, r.file.getBatchSize()) {
-			if err := r.storeFrames(frames, slices.Repeat([]signing.Hash{sealed.Reveal.GetChunkRoot()}, len(frames))); err != nil {
+			if err := r.storeFrames(frames, slices.Repeat([]signing.Hash{sealed.Reveal.GetRoot()}, len(frames))); err != nil {
 				return err
 			}
 		}
@@ -245,21 +245,21 @@ func (r *Round) StorePayload(sealed *update.Payload) error {
 func (r *Round) isIntact(frame update.Frame) bool {
 	id := frame.GetID()
 	r.mutex.Lock()
-	chunk := r.getPayload(id.ID).chunks[id.Index]
+	segment := r.getPayload(id.ID).segments[id.Index]
 	r.mutex.Unlock()
-	if chunk == nil {
+	if segment == nil {
 		return false
 	}
 	buffer := getScratch(len(frame))
 	defer scratchPool.Put(buffer)
-	return r.readBlocks(*buffer, chunk, 0) == nil
+	return r.readBlocks(*buffer, id, segment, 0) == nil
 }
 
-// FindKey returns the reveal of an own payload, if any of its chunks is stored.
+// FindKey returns the reveal of an own payload, if any of its segments is stored.
 func (r *Round) FindKey(id update.ID, key update.SealKey) (dispersal.Key, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	root := r.getPayload(id).chunkRoot
+	root := r.getPayload(id).root
 	return dispersal.Key{ID: id, Reveal: update.NewReveal(root, key)}, !root.IsZero()
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
-	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -76,7 +74,7 @@ func newFixture(t testing.TB, disk *memoryfs.FS, round uint64, parameterCount in
 	f.require(err)
 	// Seal has added the value proofs.
 	for index, frame := range f.payload.Frames {
-		stripe, start, end := format.LocateChunk(index)
+		stripe, start, end := format.LocateSegment(index)
 		if offset := max(start, len(f.pieces[stripe])-format.Layout.GetTrailerBytes()); offset < end {
 			update.NewCipher(format.GetOrigin(3), update.SealKey{1}).XORKeyStream(f.pieces[stripe][offset:end], frame[len(frame)-(end-offset):], stripe, offset)
 		}
@@ -85,14 +83,14 @@ func newFixture(t testing.TB, disk *memoryfs.FS, round uint64, parameterCount in
 		f.sent = append(f.sent, message[roundPrefixBytes:])
 		return nil
 	}
-	f.Round, err = New(Options{FS: disk, Directory: "payloads", SendChunks: send, Notify: func() {}}).OpenRound(format, endorser{})
+	f.Round, err = New(Options{FS: disk, Directory: "payloads", SendSegments: send, Notify: func() {}}).OpenRound(format, endorser{})
 	f.require(err)
 	f.Execute(&dispersal.Jobs{Expected: []update.ID{f.payload.ID}, Keys: []dispersal.Key{{ID: f.payload.ID, Reveal: f.payload.Reveal}}})
 	return f
 }
 
 func (f *fixture) receive(frames ...update.Frame) error {
-	_, err := f.store.ReceiveChunks(1, append(binary.BigEndian.AppendUint64(nil, f.Format.Round), slices.Concat(frames...)...))
+	_, err := f.store.ReceiveSegments(1, append(binary.BigEndian.AppendUint64(nil, f.Format.Round), slices.Concat(frames...)...))
 	return err
 }
 
@@ -234,7 +232,7 @@ func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
 			return results, len(results.Verdicts) != 1 || results.Audits[0].Stripes.Contains(0)
 		},
 		"upload": func(f *fixture) (Results, bool) {
-			f.Execute(&dispersal.Jobs{Sends: []dispersal.Send{{Peer: 2, Chunks: []update.ChunkID{f.payload.Frames[0].GetID()}}}})
+			f.Execute(&dispersal.Jobs{Sends: []dispersal.Send{{Peer: 2, Segments: []update.SegmentID{f.payload.Frames[0].GetID()}}}})
 			synctest.Wait()
 			return f.TakeResults(), len(slices.Concat(f.sent...)) > 0
 		},
@@ -248,7 +246,7 @@ func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
 			last := len(f.payload.Frames[0]) - 1
 			_, err = file.WriteAt([]byte{f.payload.Frames[0][last] ^ 1}, int64(last))
 			f.require(err)
-			if results, isUsed := use(f); isUsed || !slices.Equal(results.Damaged, []update.ChunkID{f.payload.Frames[0].GetID()}) {
+			if results, isUsed := use(f); isUsed || !slices.Equal(results.Damaged, []update.ChunkID{{ID: f.payload.ID}}) {
 				t.Fatalf("%s: the damaged chunk is used (%t), or not reported: %v", name, isUsed, results.Damaged)
 			}
 			f.require(f.receive(f.payload.Frames[0]))
@@ -293,23 +291,32 @@ func TestPieceWithAFalseFingerprintIsMalformed(t *testing.T) {
 	})
 }
 
-func TestEveryValidModelAndStripeCountFitsAMessage(t *testing.T) {
+func TestEverySegmentOfEveryValidModelFitsAPooledBuffer(t *testing.T) {
+	const maxMessageBytes = update.MaxSegmentBytes + 1024
 	for _, kind := range []genesis.TensorKind{genesis.Trained, genesis.Averaged} {
 		for _, parameterCount := range []int{1 << 20, 1 << 30, genesis.MaxParameters} {
-			tensors := []genesis.Tensor{{Shape: []int{parameterCount}, Kind: kind}}
-			limit := transport.GetMaxBulkBytes(genesis.Model{Tensors: tensors})
-			if limit > math.MaxInt32 || (kind == genesis.Trained && parameterCount <= 1<<30 && limit != transport.MaxBulkMessageBytes) {
-				t.Errorf("the limit for %v is %d bytes", tensors, limit)
-			}
 			for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
-				for width := codec.Width(1); width <= codec.MaxWidth; width++ {
-					layout := codec.NewLayout(tensors, stripeCount)
-					layout.Width, layout.HasStepCount = width, true
-					if size := roundPrefixBytes + update.NewGeometry(layout).GetFrameSize(0); size > limit {
-						t.Errorf("%v, stripes = %d and update_bits = %d give messages of %d bytes, limit is %d", tensors, stripeCount, width, size, limit)
-					}
+				layout := codec.NewLayout([]genesis.Tensor{{Shape: []int{parameterCount}, Kind: kind}}, stripeCount)
+				if size := roundPrefixBytes + update.NewGeometry(layout).GetFrameSize(0); size > maxMessageBytes {
+					t.Errorf("%d parameters in %d stripes give messages of %d bytes, expected at most %d", parameterCount, stripeCount, size, maxMessageBytes)
 				}
 			}
+		}
+	}
+}
+
+func TestChunkCountsOnlyWithAllItsSegments(t *testing.T) {
+	f := newFixture(t, memoryfs.New(), 1, 50_000_000)
+	for _, frame := range f.payload.Frames[1:] {
+		f.require(f.receive(frame))
+	}
+	if stored := f.ListStored()[f.payload.ID]; f.SegmentsPerChunk != 2 || stored != f.GetAllChunks()&^1 {
+		t.Errorf("with %d segments per chunk and without segment 0 the stored chunks are %#x", f.SegmentsPerChunk, stored)
+	}
+	f.require(f.receive(f.payload.Frames[0]))
+	for stripe, expected := range f.pieces {
+		if actual, err := f.readPiece(stripe, 0, len(expected)); !bytes.Equal(actual, expected) {
+			t.Errorf("piece %d differs, and the error is %v", stripe, err)
 		}
 	}
 }

@@ -17,22 +17,24 @@ import (
 const (
 	roundPrefixBytes    = 8
 	maxFramesPerMessage = 256
-	// maxQueuedChunks bounds the unsent chunks of one peer, and the arrivals that carry nothing new. Further ones are dropped.
-	maxQueuedChunks = 8192
+	// maxBatchBytes bounds a message of several frames, because its receiver sees none of them before its end.
+	maxBatchBytes = 64 << 10
+	// maxQueuedSegments bounds the unsent segments of one peer, and the arrivals that carry nothing new. Further ones are dropped.
+	maxQueuedSegments = 8192
 )
 
 // queueUpload requires r.mutex. Each peer has its own goroutine, so a peer that reads slowly delays only itself.
 func (r *Round) queueUpload(send dispersal.Send) {
 	queue, isSending := r.uploads[send.Peer]
-	if len(queue) < maxQueuedChunks {
-		r.uploads[send.Peer] = append(queue, send.Chunks...)
+	if len(queue) < maxQueuedSegments {
+		r.uploads[send.Peer] = append(queue, send.Segments...)
 	}
 	if isSending {
 		return
 	}
 	r.users.Go(func() {
 		for batch := r.takeUploads(send.Peer); len(batch) > 0; batch = r.takeUploads(send.Peer) {
-			if r.store.SendChunks(r.ctx, send.Peer, r.encodeChunks(batch)) != nil {
+			if r.store.SendSegments(r.ctx, send.Peer, r.encodeSegments(batch)) != nil {
 				// The link is closed, which cancels the peer's requests.
 				r.mutex.Lock()
 				r.uploads[send.Peer] = nil
@@ -42,8 +44,8 @@ func (r *Round) queueUpload(send dispersal.Send) {
 	})
 }
 
-// takeUploads returns the chunks of the next message. An empty result ends the peer's goroutine.
-func (r *Round) takeUploads(peer genesis.Participant) []update.ChunkID {
+// takeUploads returns the segments of the next message. An empty result ends the peer's goroutine.
+func (r *Round) takeUploads(peer genesis.Participant) []update.SegmentID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	queue := r.uploads[peer]
@@ -56,25 +58,25 @@ func (r *Round) takeUploads(peer genesis.Participant) []update.ChunkID {
 	return queue[:count]
 }
 
-// encodeChunks omits the chunks that it cannot read.
-func (r *Round) encodeChunks(batch []update.ChunkID) []byte {
+// encodeSegments omits the segments that it cannot read.
+func (r *Round) encodeSegments(batch []update.SegmentID) []byte {
 	message := transport.NewBuffer(roundPrefixBytes + len(batch)*r.file.slotBytes)[:roundPrefixBytes]
 	binary.BigEndian.PutUint64(message, r.Round)
 	for _, id := range batch {
 		end := len(message) + r.GetFrameSize(id.Index)
-		if chunk, err := r.findChunk(id); err == nil && r.readBlocks(message[len(message):end], chunk, 0) == nil {
+		if segment, err := r.findSegment(id); err == nil && r.readBlocks(message[len(message):end], id, segment, 0) == nil {
 			message = message[:end]
 		}
 	}
 	return message
 }
 
-// ReceiveChunks verifies and stores the expected chunks of one message, on the connection's goroutine, and releases
-// message. usefulBytes is the size of the chunks that it lacked. An error means that the peer is faulty.
-func (s *Store) ReceiveChunks(peer genesis.Participant, message []byte) (usefulBytes int, err error) {
+// ReceiveSegments verifies and stores the expected segments of one message, on the connection's goroutine, and releases
+// message. usefulBytes is the size of the segments that it lacked. An error means that the peer is faulty.
+func (s *Store) ReceiveSegments(peer genesis.Participant, message []byte) (usefulBytes int, err error) {
 	defer transport.ReleaseBuffer(message)
 	if len(message) < roundPrefixBytes {
-		return 0, fmt.Errorf("chunk message has %d bytes", len(message))
+		return 0, fmt.Errorf("segment message has %d bytes", len(message))
 	}
 	r := s.round.Load()
 	if r == nil || r.Round != binary.BigEndian.Uint64(message) {
@@ -100,10 +102,10 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulByte
 			return 0, err
 		}
 		if len(arrivals) == maxFramesPerMessage {
-			return 0, fmt.Errorf("message has more than %d chunks", maxFramesPerMessage)
+			return 0, fmt.Errorf("message has more than %d segments", maxFramesPerMessage)
 		}
 		id := frame.GetID()
-		isExpected, isStored := r.checkChunk(id)
+		isExpected, isStored := r.checkSegment(id)
 		isRepeated := slices.ContainsFunc(frames, func(earlier update.Frame) bool { return earlier.GetID() == id })
 		if isExpected && !isStored && !isRepeated {
 			root, err := r.VerifyFrame(frame)
@@ -120,7 +122,7 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulByte
 			if len(frames) > 0 && r.referenceStripes != 0 {
 				r.restartPieceTimer()
 			}
-			if len(frames) > 0 || len(results.Arrivals) < maxQueuedChunks {
+			if len(frames) > 0 || len(results.Arrivals) < maxQueuedSegments {
 				results.Arrivals = append(results.Arrivals, arrivals...)
 			}
 		})
@@ -128,9 +130,9 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulByte
 	return usefulBytes, nil
 }
 
-func (r *Round) checkChunk(id update.ChunkID) (isExpected, isStored bool) {
+func (r *Round) checkSegment(id update.SegmentID) (isExpected, isStored bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	p := r.payloads[id.ID]
-	return p != nil && p.isExpected, p != nil && p.chunks[id.Index] != nil
+	return p != nil && p.isExpected, p != nil && p.segments[id.Index] != nil
 }

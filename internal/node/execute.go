@@ -66,7 +66,7 @@ func (l *loop) takeChunkResults() {
 		return
 	}
 	for _, arrival := range results.Arrivals {
-		l.replica.HandleChunk(now, arrival.Peer, arrival.Chunk, arrival.IsStored)
+		l.replica.HandleSegment(now, arrival.Peer, arrival.Segment, arrival.IsStored)
 	}
 	for _, job := range results.Audits {
 		l.replica.HandleAudit(now, job.Header.Participant, job.Stripes)

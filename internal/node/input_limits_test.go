@@ -137,10 +137,11 @@ func (s *inputSweep) listPayloadControlLimits() []fieldLimit {
 	}
 	return []fieldLimit{
 		{"participant", len(s.Config.Members) - 1, func(id int) []byte { return encode(dispersal.Message{Announcements: append(encodeUint16(id), 0)}) }},
-		{"chunk index", chunkCount - 1, func(index int) []byte { return encode(dispersal.Message{Requests: []byte{0, 0, byte(index)}}) }},
+		{"chunk index", chunkCount - 1, func(index int) []byte { return encode(dispersal.Message{Rejections: []byte{0, 0, byte(index)}}) }},
+		{"segment index", chunkCount - 1, func(index int) []byte { return encode(dispersal.Message{Requests: []byte{0, 0, 0, 0, byte(index)}}) }},
 		{"index of an interest", chunkCount - 1, func(index int) []byte { return encode(dispersal.Message{Interest: 1 << index}) }},
 		{"index of a first copy", chunkCount - 1, func(index int) []byte { return encode(dispersal.Message{FirstCopies: 1 << index}) }},
-		{"request count", maxListLength, func(count int) []byte { return encode(dispersal.Message{Requests: make([]byte, 3*count)}) }},
+		{"request count", maxListLength, func(count int) []byte { return encode(dispersal.Message{Requests: make([]byte, 5*count)}) }},
 		{"rejection count", maxListLength, func(count int) []byte { return encode(dispersal.Message{Rejections: make([]byte, 3*count)}) }},
 		{"reveal bytes", len(update.Reveal{}), func(count int) []byte { return encode(dispersal.Message{Reveal: make([]byte, count)}) }},
 	}

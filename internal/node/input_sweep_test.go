@@ -137,9 +137,9 @@ func listConflictingRecords(config *genesis.Config, faulty *nodetest.Lab, round 
 
 // listLongChunkLists fills a message with each list of the payload control channel.
 func listLongChunkLists() (inputs [][]byte) {
-	list := make(dispersal.ChunkList, (transport.MaxMessageBytes-64)/3*3)
+	list := make(dispersal.ChunkList, (transport.MaxMessageBytes-64)/15*15)
 	for _, message := range []dispersal.Message{
-		{Announcements: list, FirstCopies: math.MaxUint64}, {Requests: list, ReceivedCount: math.MaxUint64}, {Rejections: list}, {ClosingProof: list}, {Reveal: list},
+		{Announcements: list, FirstCopies: math.MaxUint64}, {Requests: dispersal.SegmentList(list), ReceivedCount: math.MaxUint64}, {Rejections: list}, {ClosingProof: list}, {Reveal: list},
 	} {
 		message.Round = sweepRound
 		inputs = append(inputs, message.Encode())

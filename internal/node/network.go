@@ -72,7 +72,7 @@ func (n *Node) receivePayload(ctx context.Context, peer genesis.Participant, mes
 		n.chargePayload(peer, 0, len(message))
 		return // The connection is closed.
 	}
-	usefulBytes, err := n.chunks.ReceiveChunks(peer, message)
+	usefulBytes, err := n.chunks.ReceiveSegments(peer, message)
 	n.chargePayload(peer, usefulBytes, len(message)-usefulBytes)
 	if err != nil {
 		n.chargePayload(peer, 0, resource.InvalidInputCost)

@@ -33,7 +33,7 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 	s.chunks, s.auditRound, contents.Stored = chunks, auditRound, chunks.ListStored()
 	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull && options.Config.AcceptsUpdates() {
 		stripes := options.AuditStripes | options.Layout.GetPrimaryStripes(creator)
-		chunks.Reserve(len(options.Config.Members) * stripes.Count() * options.Geometry.ChunksPerPiece)
+		chunks.Reserve(len(options.Config.Members) * stripes.Count() * options.Geometry.GetSegmentsPerPiece())
 	}
 	if own := options.OwnHeader; own != nil {
 		id := update.ID{Participant: own.Participant, PayloadHash: own.PayloadHash}

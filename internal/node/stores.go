@@ -47,7 +47,7 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	n.recipe.Store(n.readRecipe())
 	n.chunks = chunkstore.New(chunkstore.Options{
 		FS: fileSystem, Directory: payloadDirectory, Notify: n.WakeLoop,
-		SendChunks: func(ctx context.Context, peer genesis.Participant, message []byte) error {
+		SendSegments: func(ctx context.Context, peer genesis.Participant, message []byte) error {
 			return n.host.SendBulk(ctx, peer, machine.ChannelPayload, message)
 		},
 	})

@@ -226,11 +226,8 @@ func (c *connection) writeBatch(frames []frame, totalBytes int) (err error) {
 
 func (c *connection) readFrames(dispatch func(frame) error) error {
 	maxBodyBytes := MaxBulkMessageBytes
-	switch c.kind {
-	case kindControl:
+	if c.kind == kindControl {
 		maxBodyBytes = MaxMessageBytes
-	case kindBulk:
-		maxBodyBytes = c.host.maxBulkBytes
 	}
 	var header [frameHeaderBytes]byte
 	for delay := c.chargeRead(0, 0); ; {

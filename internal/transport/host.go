@@ -27,8 +27,6 @@ type Host struct {
 	logger    *slog.Logger
 	publicKey signing.PublicKey
 	tlsConfig *tls.Config
-	// maxBulkBytes is constant, because no vote changes the model.
-	maxBulkBytes int
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -114,7 +112,6 @@ func NewHost(options Options) (*Host, error) {
 		groups:    map[groupToken]*connection{},
 		links:     map[genesis.Participant]*link{},
 	}
-	h.maxBulkBytes = GetMaxBulkBytes(options.Config.Model)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
 }
@@ -250,7 +247,7 @@ func (h *Host) Send(id genesis.Participant, channel Channel, message []byte) boo
 // SendBulk queues a message on a neighbour's bulk connection, which only accepts ChannelPayload. It blocks while the
 // backlog is at least BulkQueueBytes. message must not be modified afterwards; it may be shared between peers.
 func (h *Host) SendBulk(ctx context.Context, id genesis.Participant, channel Channel, message []byte) error {
-	if len(message) > h.maxBulkBytes {
+	if len(message) > MaxBulkMessageBytes {
 		return fmt.Errorf("%w: bulk message of %d bytes", ErrTooLarge, len(message))
 	}
 	c, err := h.getBulkConnection(ctx, id)

@@ -19,7 +19,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -63,7 +62,7 @@ const (
 const (
 	// MaxMessageBytes bounds a message passed to Send.
 	MaxMessageBytes = 1 << 20
-	// MaxBulkMessageBytes bounds a call response, and a message passed to SendBulk unless GetMaxBulkBytes is larger.
+	// MaxBulkMessageBytes bounds a call response, and a message passed to SendBulk.
 	MaxBulkMessageBytes = 13 << 20
 	// MaxRequestBytes bounds a call request, of which a node holds many while the caller does not read the responses.
 	MaxRequestBytes = 64 << 10
@@ -82,12 +81,6 @@ const (
 	// MaxPendingHandshakes bounds the unauthenticated inbound connections; the oldest is closed to admit another.
 	MaxPendingHandshakes = 1024
 )
-
-// GetMaxBulkBytes returns the limit of a message passed to SendBulk in a network that trains model. A chunk fits.
-func GetMaxBulkBytes(model genesis.Model) int {
-	const maxPrefixBytes = 1 << 10
-	return max(MaxBulkMessageBytes, update.GetMaxFrameSize(model.Tensors)+maxPrefixBytes)
-}
 
 // Timeouts, counted in sweeps so that a pause of the local process does not expire them.
 const (

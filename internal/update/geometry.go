@@ -4,15 +4,16 @@ import (
 	"iter"
 	"math/bits"
 
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 const (
 	// MaxChunkCount bounds the chunks of a payload, so that a ChunkSet is one word.
 	MaxChunkCount = 64
-	// TargetChunkBytes is the size above which a piece is split, as far as MaxChunkCount allows.
-	TargetChunkBytes = 256 << 10
+	// targetChunkBytes is the size above which a piece is split, as far as MaxChunkCount allows. It takes 0.26 s at 1 Mbit/s.
+	targetChunkBytes = 32 << 10
+	// MaxSegmentBytes bounds the unit that is requested, sent and verified, so that no timeout or buffer depends on the model's size.
+	MaxSegmentBytes = 256 << 10
 )
 
 // ChunkSet is a set of chunk indexes of one payload. The bitwise operators are the set operations.
@@ -32,14 +33,14 @@ func (s ChunkSet) All() iter.Seq[int] {
 	}
 }
 
-// Geometry splits every piece into ChunksPerPiece chunks of ChunkBytes, of which the last ones may be shorter.
-// Chunk c of stripe s has index s*ChunksPerPiece + c. It is immutable.
+// Geometry splits every piece into ChunksPerPiece chunks of ChunkBytes, and every chunk into SegmentsPerChunk segments of
+// SegmentBytes. The last ones of a piece may be shorter. Nodes announce chunks, and transfer segments. Chunk c of stripe s has
+// index s*ChunksPerPiece + c, and segment j of chunk i has index i*SegmentsPerChunk + j. A Geometry is immutable.
 type Geometry struct {
-	Layout         codec.Layout
-	ChunksPerPiece int
-	ChunkBytes     int
-	ChunkCount     int
-	pieceSizes     []int
+	Layout                                       codec.Layout
+	ChunksPerPiece, ChunkBytes, ChunkCount       int
+	SegmentsPerChunk, SegmentBytes, SegmentCount int
+	pieceSizes                                   []int
 }
 
 // NewGeometry returns the geometry of the updates that layout describes.
@@ -50,9 +51,12 @@ func NewGeometry(layout codec.Layout) *Geometry {
 		g.pieceSizes = append(g.pieceSizes, layout.GetPieceSize(stripe))
 		largest = max(largest, g.pieceSizes[stripe])
 	}
-	g.ChunksPerPiece = min((largest-1)/TargetChunkBytes+1, MaxChunkCount/layout.StripeCount)
-	g.ChunkBytes = (largest-1)/g.ChunksPerPiece + 1
+	g.ChunksPerPiece = min((largest-1)/targetChunkBytes+1, MaxChunkCount/layout.StripeCount)
+	g.SegmentsPerChunk = (largest-1)/(g.ChunksPerPiece*MaxSegmentBytes) + 1
+	g.SegmentBytes = (largest-1)/g.GetSegmentsPerPiece() + 1
+	g.ChunkBytes = g.SegmentsPerChunk * g.SegmentBytes
 	g.ChunkCount = layout.StripeCount * g.ChunksPerPiece
+	g.SegmentCount = g.ChunkCount * g.SegmentsPerChunk
 	return g
 }
 
@@ -67,33 +71,32 @@ func (g *Geometry) GetPieceChunks(stripe int) ChunkSet {
 // GetPieceSize returns the length of one stripe's piece.
 func (g *Geometry) GetPieceSize(stripe int) int { return g.pieceSizes[stripe] }
 
-// LocateChunk returns a chunk's stripe and its byte range in that stripe's piece.
-func (g *Geometry) LocateChunk(index int) (stripe, start, end int) {
-	stripe = index / g.ChunksPerPiece
-	start = min(index%g.ChunksPerPiece*g.ChunkBytes, g.pieceSizes[stripe])
-	return stripe, start, min(start+g.ChunkBytes, g.pieceSizes[stripe])
+// GetSegmentsPerPiece returns the number of segments of each piece.
+func (g *Geometry) GetSegmentsPerPiece() int { return g.ChunksPerPiece * g.SegmentsPerChunk }
+
+// GetChunkIndex returns the chunk that contains a segment.
+func (g *Geometry) GetChunkIndex(segment int) int { return segment / g.SegmentsPerChunk }
+
+// GetSegmentRange returns the segments of a chunk, from start up to but excluding end.
+func (g *Geometry) GetSegmentRange(chunk int) (start, end int) {
+	return chunk * g.SegmentsPerChunk, (chunk + 1) * g.SegmentsPerChunk
 }
 
-// getProofLength returns the height of the chunk tree.
-func (g *Geometry) getProofLength() int { return bits.Len(uint(g.ChunkCount - 1)) }
+// LocateSegment returns a segment's stripe and its byte range in that stripe's piece.
+func (g *Geometry) LocateSegment(index int) (stripe, start, end int) {
+	stripe = index / g.GetSegmentsPerPiece()
+	start = min(index%g.GetSegmentsPerPiece()*g.SegmentBytes, g.pieceSizes[stripe])
+	return stripe, start, min(start+g.SegmentBytes, g.pieceSizes[stripe])
+}
+
+// getProofLength returns the height of the segment tree.
+func (g *Geometry) getProofLength() int { return bits.Len(uint(g.SegmentCount - 1)) }
 
 // GetFrameHeaderBytes returns the offset of the ciphertext in a frame.
 func (g *Geometry) GetFrameHeaderBytes() int { return proofOffset + g.getProofLength()*hashBytes }
 
-// GetFrameSize returns the length of the frame of chunk index.
+// GetFrameSize returns the length of the frame of segment index.
 func (g *Geometry) GetFrameSize(index int) int {
-	_, start, end := g.LocateChunk(index)
+	_, start, end := g.LocateSegment(index)
 	return g.GetFrameHeaderBytes() + end - start
-}
-
-// GetMaxFrameSize returns a bound on the frames of a model, whichever stripe count and width the labs vote for.
-func GetMaxFrameSize(tensors []genesis.Tensor) int {
-	size := 0
-	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
-		layout := codec.NewLayout(tensors, stripeCount)
-		layout.HasStepCount, layout.HasValueProof = true, true
-		geometry := NewGeometry(layout)
-		size = max(size, geometry.GetFrameHeaderBytes()+geometry.ChunkBytes)
-	}
-	return size
 }

@@ -17,7 +17,7 @@ type Payload struct {
 	ID
 	// Reveal stays secret until the round is closed.
 	Reveal      Reveal
-	Frames      []Frame // by chunk index
+	Frames      []Frame // by segment index
 	ValueDigest certificate.ValueDigest
 }
 
@@ -34,16 +34,16 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 	origin := f.GetOrigin(participant)
 	cipher, commitment := NewCipher(origin, key), origin.CommitToKey(key)
 	values := buildValueTree(f.Layout, pieces)
-	frames := make([]Frame, f.ChunkCount)
-	// Node i has the children 2i and 2i+1. The leaves beyond the last chunk are zero.
+	frames := make([]Frame, f.SegmentCount)
+	// Node i has the children 2i and 2i+1. The leaves beyond the last segment are zero.
 	firstLeaf := 1 << f.getProofLength()
 	nodes := make([]signing.Hash, 2*firstLeaf)
 	parallel.ForEach(len(frames), func(index int) {
-		stripe, start, end := f.LocateChunk(index)
+		stripe, start, end := f.LocateSegment(index)
 		frame := make(Frame, f.GetFrameSize(index))
 		binary.BigEndian.PutUint32(frame, uint32(participant))
-		frame[indexOffset] = byte(index)
-		if index%f.ChunksPerPiece == 0 {
+		binary.BigEndian.PutUint32(frame[indexOffset:], uint32(index))
+		if index%f.GetSegmentsPerPiece() == 0 {
 			term := fingerprint.ComputePiece(f.Layout, stripe, pieces[stripe])
 			copy(frame[termOffset:], term[:])
 		}
@@ -55,7 +55,7 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 			copy(plaintext[max(offset-start, 0):], proof[min(max(start-offset, 0), len(proof)):])
 		}
 		cipher.XORKeyStream(frame[f.GetFrameHeaderBytes():], plaintext, stripe, start)
-		frames[index], nodes[firstLeaf+index] = frame, f.hashChunk(frame)
+		frames[index], nodes[firstLeaf+index] = frame, f.hashSegment(frame)
 	})
 	for node := firstLeaf - 1; node > 0; node-- {
 		nodes[node] = hashChildren(nodes[2*node], nodes[2*node+1])

@@ -36,27 +36,27 @@ func (o Origin) CommitToKey(key SealKey) signing.Hash {
 	return o.newMessage("seal").Hash(signing.Hash(key)).Digest()
 }
 
-func (o Origin) hashPayload(chunkRoot, keyCommitment signing.Hash) signing.Hash {
-	return fingerprint.FromPayloadHash(chunkRoot).Embed(o.newMessage("payload").Hash(chunkRoot).Hash(keyCommitment).Digest())
+func (o Origin) hashPayload(root, keyCommitment signing.Hash) signing.Hash {
+	return fingerprint.FromPayloadHash(root).Embed(o.newMessage("payload").Hash(root).Hash(keyCommitment).Digest())
 }
 
-// Reveal publishes a seal key: chunk root (32) | seal key (32). It verifies against the payload hash alone.
+// Reveal publishes a seal key: segment root (32) | seal key (32). It verifies against the payload hash alone.
 type Reveal [2 * hashBytes]byte
 
-// NewReveal returns the Reveal of the payload whose chunk tree has the root chunkRoot.
-func NewReveal(chunkRoot signing.Hash, key SealKey) Reveal {
-	return Reveal(append(chunkRoot[:], key[:]...))
+// NewReveal returns the Reveal of the payload whose segment tree has that root.
+func NewReveal(root signing.Hash, key SealKey) Reveal {
+	return Reveal(append(root[:], key[:]...))
 }
 
-// GetChunkRoot returns the root of the chunk tree.
-func (r Reveal) GetChunkRoot() signing.Hash { return signing.Hash(r[:hashBytes]) }
+// GetRoot returns the root of the segment tree.
+func (r Reveal) GetRoot() signing.Hash { return signing.Hash(r[:hashBytes]) }
 
 // GetKey returns the seal key.
 func (r Reveal) GetKey() SealKey { return SealKey(r[hashBytes:]) }
 
 // ComputePayloadHash returns the only payload hash of origin for which r is valid.
 func (r Reveal) ComputePayloadHash(origin Origin) signing.Hash {
-	return origin.hashPayload(r.GetChunkRoot(), origin.CommitToKey(r.GetKey()))
+	return origin.hashPayload(r.GetRoot(), origin.CommitToKey(r.GetKey()))
 }
 
 // VerifyReveal reports whether reveal is the encoded Reveal of header's payload.

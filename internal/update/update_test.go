@@ -31,27 +31,27 @@ func sealRandomPieces(t testing.TB, format Format, participant genesis.Participa
 	return pieces, payload
 }
 
-func TestSealedChunksVerifyAndDecrypt(t *testing.T) {
-	for _, size := range [][2]int{{100, 1}, {100, 7}, {30_000, 30}, {2_000_000, 1}, {3_000_000, 3}, {200_000, 64}} {
+func TestSealedSegmentsVerifyAndDecrypt(t *testing.T) {
+	for _, size := range [][2]int{{100, 1}, {100, 7}, {30_000, 30}, {2_000_000, 1}, {3_000_000, 3}, {200_000, 64}, {30_000_000, 33}} {
 		format := newFormat(size[0], size[1])
 		pieces, payload := sealRandomPieces(t, format, 3)
 		cipher := NewCipher(format.GetOrigin(3), payload.Reveal.GetKey())
 		var terms []fingerprint.Fingerprint
 		for index, frame := range payload.Frames {
 			root, err := format.VerifyFrame(frame)
-			if err != nil || NewReveal(root, SealKey{9}) != payload.Reveal || frame.GetID() != (ChunkID{payload.ID, index}) {
-				t.Fatalf("%v: chunk %d has root %s and error %v", size, index, root, err)
+			if err != nil || NewReveal(root, SealKey{9}) != payload.Reveal || frame.GetID() != (SegmentID{payload.ID, index}) {
+				t.Fatalf("%v: segment %d has root %s and error %v", size, index, root, err)
 			}
-			stripe, start, end := format.LocateChunk(index)
+			stripe, start, end := format.LocateSegment(index)
 			data := slices.Clone(frame[format.GetFrameHeaderBytes():])
 			if len(data) > 8 && bytes.Equal(data, pieces[stripe][start:end]) {
-				t.Fatalf("%v: chunk %d is not encrypted", size, index)
+				t.Fatalf("%v: segment %d is not encrypted", size, index)
 			}
 			split := len(data) / 3
 			cipher.XORKeyStream(data[split:], data[split:], stripe, start+split)
 			cipher.XORKeyStream(data[:split], data[:split], stripe, start)
 			if !bytes.Equal(data, pieces[stripe][start:end]) {
-				t.Fatalf("%v: chunk %d decrypts to other bytes", size, index)
+				t.Fatalf("%v: segment %d decrypts to other bytes", size, index)
 			}
 		}
 		for stripe, piece := range pieces {
@@ -138,7 +138,7 @@ func TestPaddingLeafCannotChangeTheFingerprint(t *testing.T) {
 	format := newFormat(2560, 3)
 	_, payload := sealRandomPieces(t, format, 3)
 	frame, padding := payload.Frames[2], fingerprint.Fingerprint{1}.Embed(signing.Hash{})
-	root := hashChildren(signing.Hash(frame[proofOffset+hashBytes:]), hashChildren(format.hashChunk(frame), padding))
+	root := hashChildren(signing.Hash(frame[proofOffset+hashBytes:]), hashChildren(format.hashSegment(frame), padding))
 	hash := format.GetOrigin(3).hashPayload(root, frame.GetKeyCommitment())
 	copy(frame[proofOffset:], padding[:])
 	copy(frame[payloadHashOffset:], hash[:])

@@ -44,6 +44,7 @@ func FuzzComputeValueDigest(f *testing.F) {
 		format := Format{Geometry: NewGeometry(layout)}
 		format.ChunksPerPiece = 1 + int(chunksPerPiece)%(MaxChunkCount/layout.StripeCount)
 		format.ChunkBytes, format.ChunkCount = (len(pieces[0])-1)/format.ChunksPerPiece+1, layout.StripeCount*format.ChunksPerPiece
+		format.SegmentsPerChunk, format.SegmentBytes, format.SegmentCount = 1, format.ChunkBytes, format.ChunkCount
 		for _, piece := range pieces {
 			copy(piece, data)
 			piece[0] |= 2
@@ -53,7 +54,7 @@ func FuzzComputeValueDigest(f *testing.F) {
 			t.Fatal(err)
 		}
 		for index, frame := range payload.Frames {
-			stripe, start, end := format.LocateChunk(index)
+			stripe, start, end := format.LocateSegment(index)
 			NewCipher(format.GetOrigin(1), SealKey{1}).XORKeyStream(pieces[stripe][start:end], frame[format.GetFrameHeaderBytes():], stripe, start)
 		}
 		for stripe, piece := range pieces {

@@ -16,7 +16,7 @@ func (f *fixture) runUpload(peers []genesis.Participant, count int, interval tim
 	var receivers []genesis.Participant
 	var indexes []int
 	for _, peer := range peers {
-		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+		f.receive(peer, Message{Requests: listSegments(f.getOffer(peer), lightLab)})
 		for index := range f.getOffer(peer).All() {
 			receivers, indexes = append(receivers, peer), append(indexes, index)
 		}
@@ -158,7 +158,7 @@ func TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound(t *testing.T) {
 					if !f.findPeer(peer).isOpen {
 						f.receive(peer, Message{IsReply: true})
 					}
-					message := Message{Interest: allChunks, Requests: listChunks(f.getOffer(peer)&^requested[peer], lightLab)}
+					message := Message{Interest: allChunks, Requests: listSegments(f.getOffer(peer)&^requested[peer], lightLab)}
 					if !slices.Contains(faulty, peer) {
 						message.Announcements = listChunks(requested[peer], lightLab)
 					}

@@ -18,7 +18,7 @@ func TestUploadResumesAfterAConnectionReset(t *testing.T) {
 			serveOffers := func() {
 				for _, peer := range peers {
 					if offer := f.getOffer(peer); f.sentCounts[peer] < offer.Count() {
-						f.receive(peer, Message{Requests: listChunks(offer, f.Self)})
+						f.receive(peer, Message{Requests: listSegments(offer, f.Self)})
 					} else if offer != 0 {
 						f.announce(peer, offer, f.Self)
 					}
@@ -62,7 +62,7 @@ func TestConnectionResetsExhaustTheQuotaOnlyForAcknowledgedChunks(t *testing.T) 
 		for range linkCount {
 			f.connect(peer)
 			f.advance(200 * millisecond)
-			f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
+			f.receive(peer, Message{Requests: listSegments(allChunks, f.Self)})
 			f.advance(200 * millisecond)
 			f.machine.RemovePeer(f.now, peer)
 		}

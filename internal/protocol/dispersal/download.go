@@ -38,10 +38,8 @@ type downloads struct {
 	holders *holders
 
 	holderRequests, labRequests *requestPool
-	// missing chunks are needed and not stored. pending ones are requested and not overdue. failed ones have been overdue or rejected.
-	missing, pending, failed []update.ChunkSet
-	// hedged chunks were released for a second request before they were overdue.
-	hedged []update.ChunkSet
+	// missing chunks are needed and not stored. The last request for a failed one was overdue or rejected.
+	missing, failed []update.ChunkSet
 	// queue holds the participants with missing chunks, in the round's order.
 	queue []genesis.Participant
 	// backlog is the priority that used up the link in the last step, or priorityNone. Later ones were not requested.
@@ -61,8 +59,7 @@ func (d *downloads) initializeDownloads() {
 		roundState: d.roundState, holders: d.holders,
 		holderRequests: d.newRequestPool(d.timing.RequestQueueTime), labRequests: d.newRequestPool(d.timing.RequestQueueTime / 2),
 		backlog: priorityNone,
-		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count),
-		failed: make([]update.ChunkSet, count), hedged: make([]update.ChunkSet, count),
+		missing: make([]update.ChunkSet, count), failed: make([]update.ChunkSet, count),
 	}
 	d.interest = d.holders.auditChunks | d.holders.primaryChunks
 }
@@ -72,7 +69,7 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 	p := s.peer
 	if s == &p.asHolder {
 		for _, participant := range d.queue {
-			candidates := d.missing[participant] &^ d.pending[participant] & p.available[participant]
+			candidates := d.missing[participant] &^ d.entries[participant].pending & p.available[participant]
 			// A slow holder's uplink is left to the chunks that have no other source.
 			if s.isBottleneck || s.hasFailed {
 				candidates = d.removeOffered(participant, candidates)
@@ -87,7 +84,7 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 	}
 	// A lab supplies only what no holder can, because its uplink may be slow. A chunk that a holder has failed to deliver counts as
 	// a first copy, because otherwise each faulty holder could delay it by one timeout.
-	offered := d.missing[p.id] &^ d.pending[p.id] & *d.getAvailable(p, p.id)
+	offered := d.missing[p.id] &^ d.entries[p.id].pending & *d.getAvailable(p, p.id)
 	candidates := d.removeOffered(p.id, offered)
 	// On a link far below its capacity the holders' uplinks may be the limit, and a light node's has no other use.
 	if !p.isFull && d.linkMbit < d.Config.CapacityMbit(d.Self) {
@@ -173,11 +170,17 @@ func (d *downloads) fillWindow(now time.Duration, s *source, limit priority) (is
 			return limit == priorityAuditStripe || d.groupPriorities[participant] <= limit
 		}
 		for rotated := range update.ChunkSet(bits.RotateLeft64(uint64(chunks), -rotation)).All() {
-			if isBacklogged = capacity <= 0; isBacklogged {
-				return false
+			states, start := d.getSegmentStates(participant, (rotated+rotation)%update.MaxChunkCount)
+			for offset, state := range states {
+				if state != segmentAbsent {
+					continue
+				}
+				if isBacklogged = capacity <= 0; isBacklogged {
+					return false
+				}
+				capacity -= d.Geometry.SegmentBytes
+				d.addRequest(now, s, segmentKey{participant, start + offset})
 			}
-			capacity -= d.Geometry.ChunkBytes
-			d.addRequest(now, s, chunkKey{participant, (rotated + rotation) % update.MaxChunkCount})
 		}
 		return true
 	})

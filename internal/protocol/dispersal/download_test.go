@@ -34,7 +34,7 @@ func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *test
 	f.closeRound(lightLab)
 	f.advance(1400*millisecond, peer)
 	f.requireStored(lightLab, primaryChunks)
-	if f.advance(400 * millisecond); !slices.Equal(f.requests[peer], []chunkKey{{lightLab, 9}, {lightLab, 7}}) {
+	if f.advance(400 * millisecond); !slices.Equal(f.requests[peer], []segmentKey{{lightLab, 9}, {lightLab, 7}}) {
 		t.Fatalf("the requests are %v, expected stripes 9 and 7", f.requests[peer])
 	}
 	f.advance(time.Second, peer)
@@ -218,7 +218,7 @@ func TestAuditStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
 	labs := f.listLightLabs(2)
 	f.addHeaders(labs...)
 	f.announce(peer, allChunks, labs...)
-	if f.advance(100 * millisecond); !slices.Equal(f.requests[peer][:2], []chunkKey{{labs[0], 3}, {labs[1], 3}}) {
+	if f.advance(100 * millisecond); !slices.Equal(f.requests[peer][:2], []segmentKey{{labs[0], 3}, {labs[1], 3}}) {
 		t.Errorf("the requests are %v, expected stripe 3 first", f.requests[peer])
 	}
 }
@@ -348,7 +348,7 @@ func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 	f.announce(peer, allChunks, lightLab)
 	f.advance(100 * millisecond)
 	for _, key := range f.requests[peer] {
-		f.HandleChunk(f.now, peer, update.ChunkID{ID: getPayloadID(lightLab), Index: key.index}, true)
+		f.HandleSegment(f.now, peer, update.SegmentID{ID: getPayloadID(lightLab), Index: key.index}, true)
 	}
 	delete(f.requests, peer)
 	f.announce(peer, allChunks, lightLab)
@@ -387,9 +387,9 @@ func TestNeighborsThatDeliverNothingGetOnlySpareUploadCapacity(t *testing.T) {
 	f.addHeaders(labs...)
 	f.announce(fast, primaryChunks, labs...)
 	f.advance(2*time.Second, fast)
-	f.receive(greedy, Message{Requests: listChunks(primaryChunks, labs...)})
+	f.receive(greedy, Message{Requests: listSegments(primaryChunks, labs...)})
 	for _, lab := range labs[:30] {
-		f.receive(fast, Message{Requests: listChunks(0xf800, lab)})
+		f.receive(fast, Message{Requests: listSegments(0xf800, lab)})
 		f.advance(100 * millisecond)
 	}
 	contendedCount := f.sentCounts[greedy]

@@ -23,7 +23,7 @@ func TestUnrequestedPeersCannotDeclareAnUplinkFast(t *testing.T) {
 	f.storeChunks(primaryChunks, labs...)
 	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
 	for _, peer := range faulty {
-		f.receive(peer, Message{Requests: append(listChunks(1, f.Self), listChunks(primaryChunks, labs...)...)})
+		f.receive(peer, Message{Requests: append(listSegments(1, f.Self), listSegments(primaryChunks, labs...)...)})
 	}
 	f.advance(500 * millisecond)
 	for _, peer := range faulty {

@@ -89,7 +89,7 @@ type fixture struct {
 	now time.Duration
 
 	// These fields accumulate the output. requests holds those that the test has not answered.
-	requests                     map[genesis.Participant][]chunkKey
+	requests                     map[genesis.Participant][]segmentKey
 	messages                     map[genesis.Participant][]Message
 	sentCounts                   map[genesis.Participant]int
 	neighbors, unavailable       []genesis.Participant
@@ -111,10 +111,16 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 		Config: config, Round: 1, Self: lightLab, Layout: availability.NewRoundLayout(certificate.NewFirstRoundContext(config)),
 		Geometry: update.NewGeometry(availability.GetCodecLayout(config)),
 	}
+	if g := options.Geometry; g.SegmentsPerChunk == 1 {
+		// The fewest chunks of one segment keep the expected sets short.
+		g.ChunksPerPiece = (g.GetPieceSize(0)-1)/update.MaxSegmentBytes + 1
+		g.ChunkBytes, g.ChunkCount = (g.GetPieceSize(0)-1)/g.ChunksPerPiece+1, g.Layout.StripeCount*g.ChunksPerPiece
+		g.SegmentBytes, g.SegmentCount = g.ChunkBytes, g.ChunkCount
+	}
 	f := &fixture{
 		t:        t,
 		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), unapprovable: lattice.NewBits(labCount)},
-		requests: map[genesis.Participant][]chunkKey{}, messages: map[genesis.Participant][]Message{},
+		requests: map[genesis.Participant][]segmentKey{}, messages: map[genesis.Participant][]Message{},
 		sentCounts: map[genesis.Participant]int{},
 	}
 	for creator := range f.dag.pieceCounts {
@@ -154,14 +160,14 @@ func (f *fixture) collectOutput() {
 		}
 		f.messages[outgoing.Peer] = append(f.messages[outgoing.Peer], message)
 		for participant, index := range message.Requests.All() {
-			f.requests[outgoing.Peer] = append(f.requests[outgoing.Peer], chunkKey{participant, index})
+			f.requests[outgoing.Peer] = append(f.requests[outgoing.Peer], segmentKey{participant, index})
 		}
 	}
 	for _, request := range ready.Neighbors {
 		f.neighbors = request.Peers
 	}
 	for _, send := range ready.Sends {
-		f.sentCounts[send.Peer] += len(send.Chunks)
+		f.sentCounts[send.Peer] += len(send.Segments)
 	}
 	for _, job := range ready.Audits {
 		f.HandleAudit(f.now, job.Header.Participant, job.Stripes)
@@ -204,7 +210,7 @@ func (f *fixture) advance(duration time.Duration, servers ...genesis.Participant
 func (f *fixture) deliver(peer genesis.Participant, count int) {
 	count = min(count, len(f.requests[peer]))
 	for _, key := range f.requests[peer][:count] {
-		f.HandleChunk(f.now, peer, update.ChunkID{ID: f.entries[key.participant].id, Index: key.index}, true)
+		f.HandleSegment(f.now, peer, update.SegmentID{ID: f.entries[key.participant].id, Index: key.index}, true)
 	}
 	f.requests[peer] = f.requests[peer][count:]
 }
@@ -231,6 +237,14 @@ func (f *fixture) connect(peers ...genesis.Participant) {
 func listChunks(chunks update.ChunkSet, labs ...genesis.Participant) (list ChunkList) {
 	for _, lab := range labs {
 		list.Add(lab, chunks)
+	}
+	return list
+}
+
+// listSegments is listChunks for requests. Each chunk of the fixture is one segment.
+func listSegments(chunks update.ChunkSet, labs ...genesis.Participant) (list SegmentList) {
+	for lab, index := range listChunks(chunks, labs...).All() {
+		list.Add(lab, index)
 	}
 	return list
 }
@@ -263,7 +277,7 @@ func (f *fixture) closeRound(labs ...genesis.Participant) {
 // storeChunks makes the node store chunks that it has not requested.
 func (f *fixture) storeChunks(chunks update.ChunkSet, labs ...genesis.Participant) {
 	for lab, index := range listChunks(chunks, labs...).All() {
-		f.HandleChunk(f.now, f.Self, update.ChunkID{ID: getPayloadID(lab), Index: index}, true)
+		f.HandleSegment(f.now, f.Self, update.SegmentID{ID: getPayloadID(lab), Index: index}, true)
 	}
 }
 

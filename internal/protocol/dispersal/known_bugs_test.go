@@ -25,9 +25,7 @@ model = {parameters = 4_000_000, trainer = "synthetic"}
 publish = [{median = "1s"}, {nodes = "16", rounds = "2-", advised = true, median = "0s"}]
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "16", upload_mbit = 1}]
 `
-	knownbug.ExpectFailure(t, `lost were those of labs 16, the first as rejected`, func(t *testing.T) {
-		requireAllAccepted(t, simulateScenario(t, 2, text))
-	})
+	requireAllAccepted(t, simulateScenario(t, 2, text))
 }
 
 // The lead of 5 s is that for 12 Mbit/s, and the uplink has fallen to a sixth. See journal/bugs/bug-shared-uplink-loses-updates.md.

@@ -1,7 +1,7 @@
 // Package dispersal moves sealed payloads from labs to the holders of their stripes. It is a deterministic state machine
-// that sees only the identities of chunks; package chunkstore executes its jobs.
+// that sees only the identities of chunks and segments; package chunkstore executes its jobs.
 //
-// Neighbours announce the chunks that they store and request those that they lack. One rule says what a full node fetches:
+// Neighbours announce the chunks that they store and request the segments that they lack. One rule says what a full node fetches:
 // first the stripes for which it is needed, and then, instead of idling, the piece in whose stripe it ranks best among
 // those that still lack enough endorsements. After its cut it does the same for attestations.
 package dispersal
@@ -20,10 +20,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// Send is the job of sending stored chunks to a neighbour, in order. It has no result.
+// Send is the job of sending stored segments to a neighbour, in order. It has no result.
 type Send struct {
-	Peer   genesis.Participant
-	Chunks []update.ChunkID
+	Peer     genesis.Participant
+	Segments []update.SegmentID
 }
 
 // Audit is the job of making stored pieces durable and auditing them, or without Stripes of auditing the header.

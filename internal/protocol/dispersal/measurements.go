@@ -155,7 +155,7 @@ func (pub *publisher) recordAcknowledgementGap(receiverCount int) {
 
 // countParallelChunks returns the number of chunks in one message to each of receiverCount receivers.
 func (pub *publisher) countParallelChunks(receiverCount int) int {
-	return receiverCount * max(update.TargetChunkBytes/pub.Geometry.ChunkBytes, 1)
+	return receiverCount * max(update.MaxSegmentBytes/pub.Geometry.ChunkBytes, 1)
 }
 
 // getRateAfterGap returns a lower bound of the uplink's rate since the last gap of a complete upload, up to previousMbit, or 0.

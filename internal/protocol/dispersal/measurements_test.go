@@ -15,7 +15,7 @@ func TestResumedUploadKeepsTheRateOfTheEarlierProcess(t *testing.T) {
 	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
 	f.advance(100 * millisecond)
 	// One neighbour requests its first copies, and the other has all chunks already.
-	f.receive(f.neighbors[0], Message{Requests: listChunks(f.getOffer(f.neighbors[0]), lightLab)})
+	f.receive(f.neighbors[0], Message{Requests: listSegments(f.getOffer(f.neighbors[0]), lightLab)})
 	f.announce(f.neighbors[1], allChunks, lightLab)
 	f.advance(200 * millisecond)
 	if f.MarkDecided(); f.GetPublishLead() != expected {

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/wire"
 )
 
-const chunkEntryBytes = 3
+const chunkEntryBytes, segmentEntryBytes = 3, 5
 
 // ChunkList is a sequence of u16(participant) | u8(chunk index). It omits payload hashes, which only an equivocator's
 // chunks would need: their frames show the mismatch.
@@ -44,6 +44,25 @@ func (l ChunkList) All() iter.Seq2[genesis.Participant, int] {
 	}
 }
 
+// SegmentList is a sequence of u16(participant) | u24(segment index).
+type SegmentList []byte
+
+// Add appends a segment of participant's payload.
+func (l *SegmentList) Add(participant genesis.Participant, index int) {
+	*l = append(binary.BigEndian.AppendUint16(*l, uint16(participant)), byte(index>>16), byte(index>>8), byte(index))
+}
+
+// Count returns the number of segments.
+func (l SegmentList) Count() int { return len(l) / segmentEntryBytes }
+
+// All iterates over the participants and segment indexes.
+func (l SegmentList) All() iter.Seq2[genesis.Participant, int] {
+	return func(yield func(genesis.Participant, int) bool) {
+		for ; len(l) > 0 && yield(genesis.Participant(binary.BigEndian.Uint16(l)), int(binary.BigEndian.Uint32(l[1:])&0xffffff)); l = l[segmentEntryBytes:] {
+		}
+	}
+}
+
 // Message is the only message of machine.ChannelPayloadControl. It is encoded as u64(Round), then u16 flags with one bit
 // for each other field that is not zero, from the least significant, then those fields: a set or a number as u64, the others as bytes().
 type Message struct {
@@ -64,7 +83,8 @@ type Message struct {
 	ConfirmsChunks bool
 	// Announcements can be requested from the sender. Rejections are not available, unless the message announces them again.
 	// They were requested, or are offers of the sender's own payload that it withdraws.
-	Announcements, Requests, Rejections ChunkList
+	Announcements, Rejections ChunkList
+	Requests                  SegmentList
 	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
 	ClosingProof, Reveal []byte
 	// Progress, between full nodes, is a bitmap of the participants of whose updates the sender has stored more since it last said so.
@@ -138,17 +158,11 @@ func DecodeMessage(data []byte) (Message, error) {
 			*value = reader.Bytes(reader.Count(1))
 		}
 	}
-	for _, list := range message.getLists() {
-		if len(list)%chunkEntryBytes != 0 {
-			reader.Fail("chunk list has %d bytes, expected a multiple of %d", len(list), chunkEntryBytes)
-		}
+	if len(message.Announcements)%chunkEntryBytes|len(message.Rejections)%chunkEntryBytes|len(message.Requests)%segmentEntryBytes != 0 {
+		reader.Fail("a list of chunks or segments has an incomplete entry")
 	}
 	if size := len(message.Reveal); flags != 0 || (size != 0 && size != len(update.Reveal{})) {
 		reader.Fail("unknown flags %#x, or a reveal of %d bytes", flags, size)
 	}
 	return message, reader.Finish()
-}
-
-func (m *Message) getLists() [3]ChunkList {
-	return [...]ChunkList{m.Announcements, m.Requests, m.Rejections}
 }

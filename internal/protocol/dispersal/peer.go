@@ -50,11 +50,12 @@ type link struct {
 	// payload that it may request.
 	firstCopies, assigned, offered update.ChunkSet
 	// sentOwn holds the chunks of the own payload that it was sent. The chunks in flight are lost when the link closes.
-	sentOwn update.ChunkSet
+	sentOwn  update.ChunkSet
+	ownCount int
 	// A slow upload of the peer's own payload does not hold up the requests for what it relays.
 	asLab, asHolder source
 	// deferred holds the requests that wait for spare upload capacity.
-	deferred []update.ChunkID
+	deferred []update.SegmentID
 	// blockedSince is when the sendWindow first held back one of the deferred requests.
 	blockedSince machine.Deadline
 	// confirmsChunks says that both ends are full nodes, and that the peer sends Message.ReceivedCount also without requests.
@@ -114,7 +115,7 @@ func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
 	if p := r.findPeer(id); p != nil {
 		r.downloads.cancelRequests(p)
 		if r.publisher.isUploading() {
-			p.lostCount += (p.sentOwn &^ r.publisher.publication.acknowledged).Count()
+			p.lostCount += (p.sentOwn &^ r.publisher.publication.acknowledged).Count() * r.Geometry.SegmentsPerChunk
 		}
 		p.link = nil
 		isRemoved := func(other *peer) bool { return other == p }
@@ -180,7 +181,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if r.isFull() {
 		r.downloads.receiveFirstCopies(p, message.FirstCopies)
 		for participant, index := range message.Rejections.All() {
-			r.downloads.failRequest(now, p, chunkKey{participant, index})
+			r.downloads.receiveRejection(now, p, participant, index)
 		}
 	}
 	for participant, index := range message.Announcements.All() {
@@ -191,11 +192,16 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 }
 
 func (r *Round) validateMessage(p *peer, message *Message) error {
-	for _, list := range message.getLists() {
+	for _, list := range [...]ChunkList{message.Announcements, message.Rejections} {
 		for participant, index := range list.All() {
 			if int(participant) >= len(r.entries) || index >= r.Geometry.ChunkCount || r.getAvailable(p, participant) == nil {
 				return fmt.Errorf("chunk %d of participant %d is out of range", index, participant)
 			}
+		}
+	}
+	for participant, index := range message.Requests.All() {
+		if int(participant) >= len(r.entries) || index >= r.Geometry.SegmentCount || r.getAvailable(p, participant) == nil {
+			return fmt.Errorf("segment %d of participant %d is out of range", index, participant)
 		}
 	}
 	if (message.Interest|message.FirstCopies)&^r.Geometry.GetAllChunks() != 0 {

@@ -14,11 +14,11 @@ import (
 
 var invalidMessages = map[string]Message{
 	"unknown participant": {Announcements: listChunks(1, labCount)},
-	"unknown chunk":       {Requests: listChunks(1<<stripeCount, lightLab)},
+	"unknown chunk":       {Requests: listSegments(1<<stripeCount, lightLab)},
 	"unknown interest":    {Interest: 1 << stripeCount},
 	"partial entry":       {Rejections: ChunkList{0}},
 	"short reveal":        {Reveal: []byte{1}},
-	"too many requests":   {Requests: slices.Repeat(listChunks(1, lightLab), maxPendingChunks+1)},
+	"too many requests":   {Requests: slices.Repeat(listSegments(1, lightLab), maxPendingChunks+1)},
 }
 
 func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {
@@ -29,7 +29,7 @@ func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {
 		}
 	}
 	f.connect(lightLab)
-	for _, message := range []Message{{Requests: listChunks(1, lightLab)}, {Announcements: listChunks(1, peer)}} {
+	for _, message := range []Message{{Requests: listSegments(1, lightLab)}, {Announcements: listChunks(1, peer)}} {
 		if f.tryReceive(lightLab, message) == nil {
 			t.Errorf("a light node may send %+v", message)
 		}
@@ -54,7 +54,7 @@ func TestRepeatedRequestsAreServedOnlyWithinAQuota(t *testing.T) {
 	f.addHeaders(lightLab)
 	f.storeChunks(allChunks, lightLab)
 	for range 200 {
-		f.receive(peer, Message{Requests: listChunks(allChunks, lightLab)})
+		f.receive(peer, Message{Requests: listSegments(allChunks, lightLab)})
 		f.advance(100 * millisecond)
 		f.machine.RemovePeer(f.now, peer)
 		f.connect(peer)
@@ -67,7 +67,7 @@ func TestRepeatedRequestsAreServedOnlyWithinAQuota(t *testing.T) {
 func FuzzPeerMessages(fuzzer *testing.F) {
 	valid := Message{
 		Round: 1, IsHello: true, Interest: 3, FirstCopies: 5, Announcements: listChunks(allChunks, lightLab),
-		Requests: listChunks(3, lightLab), Rejections: listChunks(1<<15, lightLab), ClosingProof: []byte(validProof), Reveal: make([]byte, 64),
+		Requests: listSegments(3, lightLab), Rejections: listChunks(1<<15, lightLab), ClosingProof: []byte(validProof), Reveal: make([]byte, 64),
 	}
 	for _, message := range invalidMessages {
 		message.Round = 1

@@ -28,7 +28,7 @@ func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
 			t.Fatalf("the offer %#x to node %d overlaps %#x, is too large, or is outside its stripes", offer, peer, all)
 		}
 		all |= offer
-		f.receive(peer, Message{Requests: listChunks(allChunks, lightLab), Announcements: listChunks(offer, lightLab)})
+		f.receive(peer, Message{Requests: listSegments(allChunks, lightLab), Announcements: listChunks(offer, lightLab)})
 		if f.collectOutput(); f.sentCounts[peer] != offer.Count() {
 			t.Fatalf("node %d was sent %d chunks, expected %d", peer, f.sentCounts[peer], offer.Count())
 		}
@@ -54,7 +54,7 @@ func TestChunksOfASlowReceiverGoToAnother(t *testing.T) {
 	// Each request is progress, so only the comparison with the other receivers ends the attempt.
 	for _, index := range slices.Collect(undelivered.All())[:2] {
 		f.advance(650 * millisecond)
-		f.receive(peers[0], Message{Requests: listChunks(1<<index, lightLab)})
+		f.receive(peers[0], Message{Requests: listSegments(1<<index, lightLab)})
 	}
 	for _, peer := range peers[1:] {
 		undelivered &^= f.getOffer(peer)
@@ -196,7 +196,7 @@ func TestNeighborsThatRequestEveryChunkMakeNoReceiverAvoided(t *testing.T) {
 	f.runUpload(peers, stripeCount, 50*millisecond)
 	f.advance(2 * time.Second)
 	for _, peer := range peers[:2] {
-		f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
+		f.receive(peer, Message{Requests: listSegments(allChunks, f.Self)})
 	}
 	f.advance(time.Second)
 	f.openNextRound()

@@ -16,16 +16,20 @@ const (
 )
 
 // rateMeter measures a full node's download rate over each ProgressTimeout in which most labs' updates are incomplete.
-// At other times the labs limit the rate, and not the link. A ChunkTimeout without any chunk or message is an outage, and restarts
-// the interval. An overloaded link can take that long for a chunk, but still delivers messages.
+// At other times the labs limit the rate, and not the link. A ChunkTimeout without any segment or message is an outage, and restarts
+// the interval. An overloaded link can take that long for a segment, but still delivers messages.
 type rateMeter struct {
 	intervalStart machine.Deadline
 	lastInputAt   time.Duration
 	// sampleCount counts the completed intervals.
-	chunkCount, sampleCount int
-	peakMbit                float64
-	// recentChunks is the number of received chunks, each of which decays with the time constant recentPollCount.
-	recentChunks float64
+	segmentCount, sampleCount int
+	peakMbit                  float64
+	// recentSegments is the number of received segments, each of which decays with the time constant recentPollCount.
+	recentSegments float64
+}
+
+func (m *rateMeter) recordSegment(now time.Duration) {
+	m.segmentCount, m.recentSegments, m.lastInputAt = m.segmentCount+1, m.recentSegments+1, now
 }
 
 func (d *downloads) measureLinkRate(now time.Duration) {
@@ -35,14 +39,14 @@ func (d *downloads) measureLinkRate(now time.Duration) {
 	case d.isMinority(len(d.queue)) || d.isCPUSaturated():
 		meter.intervalStart.Clear()
 	case !isRunning || now >= meter.lastInputAt+d.timing.ChunkTimeout():
-		meter.intervalStart, meter.chunkCount = machine.At(now), 0
+		meter.intervalStart, meter.segmentCount = machine.At(now), 0
 	case now >= start+d.timing.ProgressTimeout():
-		// One more chunk keeps the rate positive.
-		meter.peakMbit = max(meter.peakMbit, float64((meter.chunkCount+1)*d.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
+		// One more segment keeps the rate positive.
+		meter.peakMbit = max(meter.peakMbit, float64((meter.segmentCount+1)*d.Geometry.SegmentBytes)*8/float64((now-start).Microseconds()))
 		if meter.sampleCount++; meter.sampleCount >= minSampleCount {
 			d.machine.measuredMbit = meter.peakMbit
 		}
-		meter.intervalStart, meter.chunkCount = machine.At(now), 0
+		meter.intervalStart, meter.segmentCount = machine.At(now), 0
 		d.applyLinkRate(meter.peakMbit)
 	}
 }
@@ -51,8 +55,8 @@ func (d *downloads) measureLinkRate(now time.Duration) {
 // link is saturated, or the windows have grown so large that they leave no bytes for a further source
 // (journal/source-selection.md).
 func (d *downloads) updateLossDelay() {
-	d.meter.recentChunks *= 1 - 1.0/recentPollCount
-	busyTime := getTransferTime(int(d.meter.recentChunks*float64(d.Geometry.ChunkBytes)), saturatedShare*d.linkMbit)
+	d.meter.recentSegments *= 1 - 1.0/recentPollCount
+	busyTime := getTransferTime(int(d.meter.recentSegments*float64(d.Geometry.SegmentBytes)), saturatedShare*d.linkMbit)
 	delay := d.timing.MaxLossDelay()
 	if busyTime >= (recentPollCount-1)*d.timing.TransferPoll() || d.holderRequests.freeBytes <= 0 {
 		delay = 0

@@ -91,6 +91,9 @@ type entry struct {
 	hasKey bool
 
 	stored update.ChunkSet
+	// segments is nil until the first request. Every segment of a pending chunk is stored, or requested and not overdue.
+	segments []segmentState
+	pending  update.ChunkSet
 	// submitted chunks are in an Audit job, and audited ones in a completed one.
 	submitted, audited update.ChunkSet
 	// auditedAt is when the primary pieces were audited. unendorsed holds the pieces that lack enough endorsements
@@ -261,8 +264,10 @@ func (r *Round) AddRefusal(now time.Duration, participant genesis.Participant) {
 
 // HandleDamage reports that a stored chunk is lost. The node fetches it again if it needs it.
 func (r *Round) HandleDamage(now time.Duration, chunk update.ChunkID) {
-	if e := &r.entries[chunk.Participant]; e.id == chunk.ID && e.stored.Contains(chunk.Index) {
-		e.stored &^= 1 << chunk.Index
+	if e := &r.entries[chunk.Participant]; e.id == chunk.ID {
+		states, _ := r.getSegmentStates(chunk.Participant, chunk.Index)
+		clear(states)
+		e.stored, e.pending = e.stored&^(1<<chunk.Index), e.pending&^(1<<chunk.Index)
 		e.submitted &= e.audited
 		// Neighbours do not announce a chunk that they know this node to have.
 		r.downloads.needsHello = r.isFull()

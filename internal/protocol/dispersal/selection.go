@@ -44,7 +44,7 @@ func (d *downloads) markBottlenecks() {
 		unserved[position] = d.missing[participant] &^ d.removeOffered(participant, d.missing[participant])
 		offeredCount += unserved[position].Count()
 	}
-	maxSeconds := max(bottleneckFactor*float64(offeredCount)/totalSpeed, d.timing.ChunkTimeout().Seconds())
+	maxSeconds := max(bottleneckFactor*float64(offeredCount*d.Geometry.SegmentsPerChunk)/totalSpeed, d.timing.ChunkTimeout().Seconds())
 	// Each chunk counts for the fastest holder that offers it and is no bottleneck.
 	for _, s := range holders {
 		getOffer := func(position int) update.ChunkSet {
@@ -58,7 +58,7 @@ func (d *downloads) markBottlenecks() {
 			for position := range unserved {
 				count += getOffer(position).Count()
 			}
-			s.isBottleneck = float64(count) > s.speed*maxSeconds
+			s.isBottleneck = float64(count*d.Geometry.SegmentsPerChunk) > s.speed*maxSeconds
 		}
 		for position := 0; position < len(unserved) && !s.isBottleneck; position++ {
 			unserved[position] &^= getOffer(position)
@@ -66,35 +66,35 @@ func (d *downloads) markBottlenecks() {
 	}
 }
 
-// isLabFastAndIdle reports whether lab offers chunk, owes none, and has delivered its earlier chunks within the hedge delay in total.
-func (d *downloads) isLabFastAndIdle(lab genesis.Participant, chunk update.ChunkSet) bool {
-	p := d.findPeer(lab)
-	return p != nil && *d.getAvailable(p, lab)&chunk != 0 && p.asLab.isReliable() && d.labRequests.GetPendingBytes(lab) == 0 &&
-		p.asLab.requestedFor < d.timing.ChunkTimeout()/3
+// findIdleSource returns a reliable source of a segment that owes nothing, or nil. That is a holder, or else the lab if it has
+// delivered its earlier segments within the hedge delay in total.
+func (d *downloads) findIdleSource(key segmentKey, idleHolders []*peer) *source {
+	chunk := d.Geometry.GetChunkIndex(key.index)
+	for _, p := range idleHolders {
+		if p.id != key.participant && p.available[key.participant].Contains(chunk) {
+			return &p.asHolder
+		}
+	}
+	if p := d.findPeer(key.participant); p != nil && d.getAvailable(p, p.id).Contains(chunk) && p.asLab.isIdle() && p.asLab.requestedFor < d.timing.ChunkTimeout()/3 {
+		return &p.asLab
+	}
+	return nil
 }
 
-// hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request (journal/source-selection.md).
+func (s *source) isIdle() bool { return s.isReliable() && s.requests.GetPendingBytes(s.peer.id) == 0 }
+
+// hedgeRequests repeats a late request to an idle source, while that displaces no other request (journal/source-selection.md).
 func (d *downloads) hedgeRequests(now time.Duration) {
 	if getTransferTime(d.holderRequests.GetTotalPendingBytes()+d.labRequests.GetTotalPendingBytes(), d.linkMbit) > d.timing.MaxHedgeBacklog() {
 		return
 	}
 	sentBefore := now - d.holderRequests.GetHedgeDelay()
+	idleHolders := slices.DeleteFunc(slices.Clone(d.fullPeers), func(p *peer) bool { return !p.asHolder.isIdle() })
 	for _, request := range append(d.holderRequests.ListPending(sentBefore), d.labRequests.ListPending(sentBefore)...) {
-		participant, chunk := request.Key.participant, update.ChunkSet(1)<<request.Key.index
-		isAlternative := func(p *peer) bool {
-			return p.id != participant && p.available[participant]&chunk != 0 && p.asHolder.isReliable() && d.holderRequests.GetPendingBytes(p.id) == 0
-		}
-		if d.hedged[participant]&chunk != 0 {
-			continue
-		}
-		hasHolder := slices.ContainsFunc(d.fullPeers, isAlternative)
-		if hasHolder || request.Peer != participant && d.isLabFastAndIdle(participant, chunk) {
-			if !hasHolder {
-				d.failed[participant] |= chunk
-			}
-			*d.getAvailable(d.findPeer(request.Peer), participant) &^= chunk
-			d.hedged[participant] |= chunk
-			d.pending[participant] &^= chunk
+		key := request.Key
+		states, start := d.getSegmentStates(key.participant, d.Geometry.GetChunkIndex(key.index))
+		if s := d.findIdleSource(key, idleHolders); s != nil && states[key.index-start] == segmentRequested && d.countPending(key) == 1 {
+			d.addRequest(now, s, key)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func TestNoChunkIsRequestedTwiceWhileAllHoldersAreLate(t *testing.T) {
 func TestLeastWindowScalesWithTheChunks(t *testing.T) {
 	for _, scale := range []int{1, 64} {
 		f := newFixture(t, true, 1000/float64(scale))
-		f.Geometry = &update.Geometry{ChunkBytes: f.Geometry.ChunkBytes / scale}
+		f.Geometry = &update.Geometry{SegmentBytes: f.Geometry.SegmentBytes / scale}
 		if count := f.getBatchCount(); count != 1 {
 			t.Errorf("at a scale of 1/%d the least window has %d chunks, expected 1", scale, count)
 		}
@@ -97,7 +97,7 @@ func TestLabAvoidsAReceiverWhoseFirstCopiesItHadToSendAgain(t *testing.T) {
 	slow, firstCopies := peers[0], f.getOffer(peers[0])
 	f.runUpload(peers, stripeCount, 10*millisecond)
 	f.advance(time.Second)
-	f.receive(peers[1], Message{Requests: listChunks(firstCopies, lightLab)})
+	f.receive(peers[1], Message{Requests: listSegments(firstCopies, lightLab)})
 	f.advance(time.Second)
 	f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
 	f.collectOutput()
@@ -117,9 +117,9 @@ func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
 	f.addHeaders(lightLab)
 	f.storeChunks(primaryChunks, lightLab)
 	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
-	f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
+	f.receive(peer, Message{Requests: listSegments(allChunks, f.Self)})
 	f.advance(2 * time.Second)
-	f.receive(peer, Message{Requests: listChunks(primaryChunks, lightLab)})
+	f.receive(peer, Message{Requests: listSegments(primaryChunks, lightLab)})
 	if f.advance(500 * millisecond); f.sentCounts[peer] != stripeCount {
 		t.Fatalf("%d chunks are sent while the own %d are unacknowledged", f.sentCounts[peer], stripeCount)
 	}
@@ -129,7 +129,7 @@ func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
 	if f.sentCounts[peer] != stripeCount || last.Rejections.Count() != primaryChunks.Count() || !slices.Equal(last.Announcements, last.Rejections) {
 		t.Fatalf("after the acknowledgement the message is %+v, expected the requests rejected and announced again", last)
 	}
-	f.receive(peer, Message{Requests: last.Rejections})
+	f.receive(peer, Message{Requests: listSegments(primaryChunks, lightLab)})
 	if f.collectOutput(); f.sentCounts[peer] != stripeCount+primaryChunks.Count() {
 		t.Errorf("%d chunks are sent, expected %d", f.sentCounts[peer], stripeCount+primaryChunks.Count())
 	}
@@ -145,9 +145,9 @@ func TestOverQuotaPeerThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
 	f.advance(100*millisecond, slow)
 	f.announce(fast, primaryChunks, labs...)
 	f.advance(2*time.Second, fast)
-	f.receive(slow, Message{Requests: listChunks(primaryChunks, labs...)})
+	f.receive(slow, Message{Requests: listSegments(primaryChunks, labs...)})
 	for _, lab := range labs[:30] {
-		f.receive(fast, Message{Requests: listChunks(0xf800, lab)})
+		f.receive(fast, Message{Requests: listSegments(0xf800, lab)})
 		f.advance(100 * millisecond)
 	}
 	if count := f.sentCounts[slow] - initialCredit - creditRatio; count < 16 || count > 24 {

@@ -53,7 +53,7 @@ func (w *sendWindow) measureSends(now time.Duration) {
 		if confirmedCount += count; count > 0 {
 			lastConfirmedSentAt = max(lastConfirmedSentAt, record.sentAt)
 			// minInterval keeps the burst of a traffic shaper from counting as the rate.
-			mbit := float64(confirmedCount*w.Geometry.ChunkBytes*8) / float64(max(now-record.sentAt, minInterval).Microseconds())
+			mbit := float64(confirmedCount*w.Geometry.SegmentBytes*8) / float64(max(now-record.sentAt, minInterval).Microseconds())
 			w.machine.confirmedMbit = max(w.machine.confirmedMbit, mbit)
 		}
 		// If a much later chunk is confirmed, this one waits for its receiver and not for the uplink. A very old one may have been unreadable.
@@ -69,7 +69,7 @@ func (w *sendWindow) isFullFor(p *peer, addedCount int) bool {
 		return false
 	}
 	mbit := max(w.advisor.getExpectedUplinkMbit(w.machine.measurements), w.previousMbit, w.machine.confirmedMbit)
-	return mbit < w.getSlowestUplinkMbit() && getTransferTime((w.unconfirmedCount+addedCount)*w.Geometry.ChunkBytes, mbit) >= w.timing.ProgressTimeout()
+	return mbit < w.getSlowestUplinkMbit() && getTransferTime((w.unconfirmedCount+addedCount)*w.Geometry.SegmentBytes, mbit) >= w.timing.ProgressTimeout()
 }
 
 // admitsSend reports whether a further chunk may be sent to p. A full window admits one send per half ChunkTimeout to a peer

@@ -8,7 +8,7 @@ import (
 )
 
 // newForwarder returns a full node with an unmeasured uplink, two neighbours that offer confirmations, and requests for 30 stored chunks.
-func newForwarder(t *testing.T) (*fixture, []genesis.Participant, ChunkList) {
+func newForwarder(t *testing.T) (*fixture, []genesis.Participant, SegmentList) {
 	f := newFixture(t, true, 1000)
 	peers, labs := []genesis.Participant{f.getPeerAt(13), f.getPeerAt(14)}, f.listLightLabs(5)
 	for _, peer := range peers {
@@ -17,7 +17,7 @@ func newForwarder(t *testing.T) (*fixture, []genesis.Participant, ChunkList) {
 	}
 	f.addHeaders(labs...)
 	f.storeChunks(primaryChunks, labs...)
-	return f, peers, listChunks(primaryChunks, labs...)
+	return f, peers, listSegments(primaryChunks, labs...)
 }
 
 func TestSendWindowGrowsWithConfirmations(t *testing.T) {

@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -9,19 +10,28 @@ import (
 )
 
 const (
-	// maxPendingChunks bounds the chunks requested from one peer.
+	// maxPendingChunks bounds the segments requested from one peer.
 	maxPendingChunks = 4096
-	// A batch of small chunks, whose cost is the number of messages, has up to maxBatchBytes and takes up to maxBatchTime
-	// at the link rate. So the least window scales with the links, as the chunks do.
+	// A batch of small segments, whose cost is the number of messages, has up to maxBatchBytes and takes up to maxBatchTime
+	// at the link rate. So the least window scales with the links, as the segments do.
 	maxBatchBytes, maxBatchTime = 16 << 10, 2 * time.Millisecond
 	// All requests of a pool take at most its queueTime at the link rate, but may fill minTotalWindows of the smallest windows (journal/fetch-rule.md).
 	minTotalWindows = 8
 )
 
-type chunkKey struct {
+type segmentKey struct {
 	participant genesis.Participant
 	index       int
 }
+
+// segmentState is the state of one segment of a chunk that the node does not store.
+type segmentState uint8
+
+const (
+	segmentAbsent segmentState = iota
+	segmentRequested
+	segmentStored
+)
 
 // source is a peer as the supplier of its own payload, or of all others.
 type source struct {
@@ -41,27 +51,27 @@ type source struct {
 
 // requestPool holds the requests to all holders, or to all labs.
 type requestPool struct {
-	*fetch.Tracker[chunkKey]
+	*fetch.Tracker[segmentKey]
 	queueTime time.Duration
 	// freeBytes may still be requested in the current step.
 	minWindowBytes, freeBytes int
 }
 
-// getBatchCount returns the least number of chunks that are requested or sent together.
+// getBatchCount returns the least number of segments that are requested or sent together.
 func (r *roundState) getBatchCount() int {
-	count := int(maxBatchTime / max(getTransferTime(r.Geometry.ChunkBytes, r.Config.Settings.LinkMbit), 1))
-	return max(min(count, maxBatchBytes/r.Geometry.ChunkBytes), 1)
+	count := int(maxBatchTime / max(getTransferTime(r.Geometry.SegmentBytes, r.Config.Settings.LinkMbit), 1))
+	return max(min(count, maxBatchBytes/r.Geometry.SegmentBytes), 1)
 }
 
 func (d *downloads) newRequestPool(queueTime time.Duration) *requestPool {
-	windowBytes := d.getBatchCount() * d.Geometry.ChunkBytes
+	windowBytes := d.getBatchCount() * d.Geometry.SegmentBytes
 	if d.Layout.GetStripeCount() == 1 {
-		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
+		windowBytes = max(windowBytes, update.MaxSegmentBytes/2)
 	}
 	// With few labs, doubling a small window would take most of the transfer.
 	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, d.linkMbit), 1))/(2*max(d.labCount, 1)), 2)
-	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*d.Geometry.ChunkBytes)
-	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[chunkKey](fetch.Options{
+	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*d.Geometry.SegmentBytes)
+	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[segmentKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: min(initialCount*windowBytes, maxWindowBytes), MaxWindowBytes: maxWindowBytes,
 		QueueDelay: d.timing.ChunkQueueDelay, MinTimeout: d.timing.ChunkTimeout(), ToleratesCommonDelay: true,
 		Backoff: fetch.Backoff{Min: d.timing.TransferPoll(), Max: d.timing.ProgressTimeout()},
@@ -89,70 +99,119 @@ func (s *source) updateSpeed(elapsed, queueDelay time.Duration) {
 	}
 }
 
-func (d *downloads) addRequest(now time.Duration, s *source, key chunkKey) {
-	s.requests.Add(now, s.peer.id, key, d.Geometry.ChunkBytes)
-	s.requests.freeBytes -= d.Geometry.ChunkBytes
-	d.pending[key.participant] |= 1 << key.index
-	s.peer.outbox.Requests.Add(key.participant, 1<<key.index)
+// getSegmentStates returns the states of the segments of a chunk, and the index of the first.
+func (r *roundState) getSegmentStates(participant genesis.Participant, chunk int) (states []segmentState, start int) {
+	e := &r.entries[participant]
+	if e.segments == nil {
+		e.segments = make([]segmentState, r.Geometry.SegmentCount)
+	}
+	start, end := r.Geometry.GetSegmentRange(chunk)
+	return e.segments[start:end], start
 }
 
-// HandleChunk reports a chunk that a neighbour sent. isStored is false if its payload was not expected.
-func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool) {
-	if int(chunk.Participant) >= len(r.entries) || !r.isFull() {
+// changeSegmentState gives a segment the state next if it has the state previous, and updates entry.pending.
+func (r *roundState) changeSegmentState(key segmentKey, previous, next segmentState) {
+	e, chunk := &r.entries[key.participant], r.Geometry.GetChunkIndex(key.index)
+	if states, start := r.getSegmentStates(key.participant, chunk); states[key.index-start] == previous {
+		states[key.index-start] = next
+		if e.pending &^= 1 << chunk; !slices.Contains(states, segmentAbsent) {
+			e.pending |= 1 << chunk
+		}
+	}
+}
+
+func (d *downloads) addRequest(now time.Duration, s *source, key segmentKey) {
+	s.requests.Add(now, s.peer.id, key, d.Geometry.SegmentBytes)
+	s.requests.freeBytes -= d.Geometry.SegmentBytes
+	d.changeSegmentState(key, segmentAbsent, segmentRequested)
+	s.peer.outbox.Requests.Add(key.participant, key.index)
+}
+
+// HandleSegment reports a segment that a neighbour sent. isStored is false if its payload was not expected.
+func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, segment update.SegmentID, isStored bool) {
+	if int(segment.Participant) >= len(r.entries) || !r.isFull() {
 		return
 	}
-	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
-	r.downloads.meter.chunkCount, r.downloads.meter.recentChunks, r.downloads.meter.lastInputAt = r.downloads.meter.chunkCount+1, r.downloads.meter.recentChunks+1, now
-	isExpected := isStored && e.id == chunk.ID
-	if isExpected && !e.stored.Contains(chunk.Index) {
-		e.stored |= 1 << chunk.Index
-		r.recordProgress(now, chunk.Participant)
-		r.announcements.Add(chunk.Participant, 1<<chunk.Index)
-		if !r.holders.spareChunks.Contains(chunk.Index) {
-			e.downloadTime = now - e.headerAt
-		}
+	key, p := segmentKey{segment.Participant, segment.Index}, r.findPeer(sender)
+	r.downloads.meter.recordSegment(now)
+	isExpected := isStored && r.entries[key.participant].id == segment.ID
+	if isExpected {
+		r.storeSegment(now, key)
 	}
 	if r.scheduleStep(now); p == nil {
 		return
 	}
 	p.unreportedCount++
-	if s := p.getSource(chunk.Participant); !isExpected {
+	if s := p.getSource(key.participant); !isExpected {
 		r.downloads.failRequest(now, p, key)
 	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {
 		s.hasFailed = s.hasFailed && wasOverdue
 		s.deliveredCount++
 		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
-		r.downloads.releaseRequest(key)
 	}
 }
 
-// failRequest handles a rejection, or a chunk of another payload of the same participant.
-func (d *downloads) failRequest(now time.Duration, p *peer, key chunkKey) {
-	s := p.getSource(key.participant)
+// storeSegment records a verified segment, and announces its chunk once that is complete.
+func (r *Round) storeSegment(now time.Duration, key segmentKey) {
+	e, chunk := &r.entries[key.participant], r.Geometry.GetChunkIndex(key.index)
+	states, start := r.getSegmentStates(key.participant, chunk)
+	if e.stored.Contains(chunk) || states[key.index-start] == segmentStored {
+		return
+	}
+	r.changeSegmentState(key, states[key.index-start], segmentStored)
+	r.recordProgress(now, key.participant)
+	r.downloads.failed[key.participant] &^= 1 << chunk
+	if !r.holders.spareChunks.Contains(chunk) {
+		e.downloadTime = now - e.headerAt
+	}
+	if e.pending.Contains(chunk) && !slices.Contains(states, segmentRequested) {
+		e.stored |= 1 << chunk
+		r.announcements.Add(key.participant, 1<<chunk)
+	}
+}
+
+// receiveRejection ends the requests to p for a chunk. A lab also withdraws an offer that way.
+func (d *downloads) receiveRejection(now time.Duration, p *peer, participant genesis.Participant, chunk int) {
+	for _, key := range p.getSource(participant).requests.ListKeys(p.id) {
+		if key.participant == participant && d.Geometry.GetChunkIndex(key.index) == chunk {
+			d.failRequest(now, p, key)
+		}
+	}
+	if participant == p.id {
+		*d.getAvailable(p, participant) &^= 1 << chunk
+	}
+}
+
+// failRequest handles a rejection, or a segment of another payload of the same participant.
+func (d *downloads) failRequest(now time.Duration, p *peer, key segmentKey) {
 	// An honest holder may have the other payload of an equivocator, and nothing more of it is requested.
-	if d.entries[key.participant].state == stateExcluded {
+	if s := p.getSource(key.participant); d.entries[key.participant].state == stateExcluded {
 		s.requests.Cancel(p.id, key)
 		d.releaseRequest(key)
 	} else if s.requests.Fail(now, p.id, key) {
-		*d.getAvailable(p, key.participant) &^= 1 << key.index
+		*d.getAvailable(p, key.participant) &^= 1 << d.Geometry.GetChunkIndex(key.index)
 		d.recordFailure(p, key)
-	} else if key.participant == p.id {
-		// The lab has withdrawn its offer.
-		*d.getAvailable(p, key.participant) &^= 1 << key.index
 	}
 }
 
-func (d *downloads) recordFailure(p *peer, key chunkKey) {
+func (d *downloads) recordFailure(p *peer, key segmentKey) {
 	p.getSource(key.participant).hasFailed = true
 	d.releaseRequest(key)
-	// The lab is asked at the first failure, also if a second holder owes the chunk.
-	d.pending[key.participant] &^= 1 << key.index &^ d.failed[key.participant]
-	d.failed[key.participant] |= 1 << key.index
+	// The lab is asked at the first failure, also if a second holder owes the segment.
+	if chunk := d.Geometry.GetChunkIndex(key.index); !d.failed[key.participant].Contains(chunk) {
+		d.failed[key.participant] |= 1 << chunk
+		d.changeSegmentState(key, segmentRequested, segmentAbsent)
+	}
 }
 
-func (d *downloads) releaseRequest(key chunkKey) {
-	if !d.holderRequests.IsPending(key) && !d.labRequests.IsPending(key) {
-		d.pending[key.participant] &^= 1 << key.index
+// countPending returns the number of peers that owe a segment and are not overdue.
+func (d *downloads) countPending(key segmentKey) int {
+	return d.holderRequests.CountPending(key) + d.labRequests.CountPending(key)
+}
+
+func (d *downloads) releaseRequest(key segmentKey) {
+	if d.countPending(key) == 0 {
+		d.changeSegmentState(key, segmentRequested, segmentAbsent)
 	}
 }
 

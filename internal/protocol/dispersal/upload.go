@@ -34,7 +34,7 @@ type uploads struct {
 
 // getUploadLimit returns share of the link rate, with a burst of two batches.
 func (u *uploads) getUploadLimit(share float64) resource.Limit {
-	rate := share * u.Config.Settings.LinkMbit * 1e6 / 8 / float64(u.Geometry.ChunkBytes)
+	rate := share * u.Config.Settings.LinkMbit * 1e6 / 8 / float64(u.Geometry.SegmentBytes)
 	return resource.Limit{Rate: rate, Burst: rate * (2 * u.timing.BatchDelay).Seconds()}
 }
 
@@ -53,26 +53,28 @@ func (u *uploads) getCredit(p *peer) int {
 		if u.Layout.IsPrimaryHolder(creator) {
 			stripes &^= u.Layout.GetPrimaryStripes(creator)
 		}
-		credit += stripes.Count() * 2 * u.labCount * u.Geometry.ChunksPerPiece / sourceCount
+		credit += stripes.Count() * 2 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
 	}
 	return credit
 }
 
 // serveRequests sends the requested chunks at once, unless p is over its quota. Each peer's chunks keep the order of its requests.
-func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) error {
-	var chunks []update.ChunkID
-	for participant, index := range requests.All() {
+func (u *uploads) serveRequests(now time.Duration, p *peer, requests SegmentList) error {
+	var chunks []update.SegmentID
+	for participant, segment := range requests.All() {
+		index := u.Geometry.GetChunkIndex(segment)
 		e := &u.entries[participant]
 		isOffered := e.stored.Contains(index) && (p.offered.Contains(index) || u.isFull() && (participant != u.Self || !u.publisher.isUploading()))
 		// An honest peer fetches a chunk a second time only after it has lost it.
-		isWithinQuota := p.sentCount-p.lostCount+len(chunks) < 2*len(p.available)*u.Geometry.ChunkCount
-		chunk := update.ChunkID{ID: e.id, Index: index}
+		isWithinQuota := p.sentCount-p.lostCount+len(chunks) < 2*len(p.available)*u.Geometry.SegmentCount
+		chunk := update.SegmentID{ID: e.id, Index: segment}
 		switch {
 		case !isOffered || !isWithinQuota:
 			if p.outbox.Rejections.Count() < maxPendingChunks {
 				p.outbox.Rejections.Add(participant, 1<<index)
 			}
-		case participant == u.Self && u.publisher.publication != nil && !p.sentOwn.Contains(index):
+		case participant == u.Self && u.publisher.publication != nil && p.ownCount < u.Geometry.SegmentCount:
+			p.ownCount++
 			p.sentOwn |= 1 << index
 			u.publisher.claimChunk(p, index)
 			u.publisher.publication.activeAt = now
@@ -117,28 +119,28 @@ func (pub *publisher) measureForwarding(now time.Duration) {
 		return
 	}
 	slices.Sort(counts)
-	byteCount := counts[(len(counts)-1)/2] * len(counts) * pub.Geometry.ChunkBytes
+	byteCount := counts[(len(counts)-1)/2] * len(counts) * pub.Geometry.SegmentBytes
 	pub.isUplinkFast = getTransferTime(byteCount, min(fastUplinkMbit, minNominalShare*pub.linkMbit)) > elapsed
 }
 
 // returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source (journal/source-selection.md).
 func (pub *publisher) returnDeferredRequests() {
 	for _, p := range pub.fullPeers {
-		p.returnDeferredRequests()
+		p.returnDeferredRequests(pub.Geometry)
 	}
 }
 
-func (l *link) returnDeferredRequests() {
+func (l *link) returnDeferredRequests(geometry *update.Geometry) {
 	count := min(len(l.deferred), maxPendingChunks-l.outbox.Rejections.Count())
 	for _, chunk := range l.deferred[:count] {
-		l.outbox.Rejections.Add(chunk.Participant, 1<<chunk.Index)
-		l.outbox.Announcements.Add(chunk.Participant, 1<<chunk.Index)
+		l.outbox.Rejections.Add(chunk.Participant, 1<<geometry.GetChunkIndex(chunk.Index))
+		l.outbox.Announcements.Add(chunk.Participant, 1<<geometry.GetChunkIndex(chunk.Index))
 	}
 	l.deferred = l.deferred[count:]
 	l.blockedSince.Clear()
 }
 
-func (u *uploads) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) {
+func (u *uploads) sendChunks(now time.Duration, p *peer, chunks []update.SegmentID) {
 	if len(chunks) == 0 {
 		return
 	}
@@ -170,7 +172,7 @@ func (u *uploads) sendDeferredChunks(now time.Duration) (isThrottled bool) {
 		}
 		// After a ChunkTimeout the peer has asked other sources.
 		if best.blockedSince.IsDue(now - u.timing.ChunkTimeout()) {
-			best.returnDeferredRequests()
+			best.returnDeferredRequests(u.Geometry)
 			continue
 		}
 		overQuotaLimit := u.getUploadLimit(minOverQuotaShare)

@@ -34,7 +34,7 @@ func TestOutageDuringASmallUploadDoesNotLowerTheUplinkRate(t *testing.T) {
 
 func (f *fixture) requireLeadAfterOutage(peers []genesis.Participant) {
 	for _, peer := range peers {
-		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+		f.receive(peer, Message{Requests: listSegments(f.getOffer(peer), lightLab)})
 	}
 	f.advance(25 * time.Second)
 	for _, peer := range peers {
@@ -52,7 +52,7 @@ func TestGapsOfASlowerUplinkLowerTheUplinkRate(t *testing.T) {
 	f, peers := newLab(t)
 	f.publisher.publication.expectedMbit = 100
 	for _, peer := range peers {
-		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+		f.receive(peer, Message{Requests: listSegments(f.getOffer(peer), lightLab)})
 	}
 	for f.publisher.isUploading() {
 		var waiting []*peer
@@ -108,7 +108,7 @@ func startUploadToFourFullNodes(t *testing.T, uplinkMbit float64, editGenesis fu
 	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
 	f.advance(100 * millisecond)
 	for _, peer := range f.neighbors {
-		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+		f.receive(peer, Message{Requests: listSegments(f.getOffer(peer), lightLab)})
 	}
 	return f
 }
@@ -150,7 +150,7 @@ func TestAcknowledgementsJustBeforeTheDecisionCountInTheUplinkRate(t *testing.T)
 	const uploadTime = 2 * time.Second
 	f, peers := newLab(t)
 	for _, peer := range peers {
-		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+		f.receive(peer, Message{Requests: listSegments(f.getOffer(peer), lightLab)})
 	}
 	f.advance(uploadTime)
 	for _, peer := range peers {

@@ -17,7 +17,7 @@ func TestForwardingContinuesIfMostNeighborsConfirmAFastUplink(t *testing.T) {
 		f.storeChunks(primaryChunks, labs...)
 		f.Release(f.now, Key{ID: getPayloadID(f.Self)})
 		for _, peer := range peers {
-			f.receive(peer, Message{Requests: append(listChunks(1, f.Self), listChunks(primaryChunks, labs[:7]...)...)})
+			f.receive(peer, Message{Requests: append(listSegments(1, f.Self), listSegments(primaryChunks, labs[:7]...)...)})
 		}
 		f.advance(500 * millisecond)
 		for _, peer := range peers[:confirmerCount] {
@@ -25,7 +25,7 @@ func TestForwardingContinuesIfMostNeighborsConfirmAFastUplink(t *testing.T) {
 		}
 		f.advance(3 * time.Second)
 		sentCount := f.sentCounts[peers[0]]
-		f.receive(peers[0], Message{Requests: listChunks(primaryChunks, labs[7])})
+		f.receive(peers[0], Message{Requests: listSegments(primaryChunks, labs[7])})
 		if f.advance(500 * millisecond); (f.sentCounts[peers[0]] > sentCount) != isForwarding {
 			t.Errorf("%d confirmers: %d further chunks are sent, expected forwarding %t", confirmerCount, f.sentCounts[peers[0]]-sentCount, isForwarding)
 		}

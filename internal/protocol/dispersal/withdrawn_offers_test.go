@@ -20,7 +20,7 @@ func TestChunkThatIsOfferedToAllNeighborsIsSentOnce(t *testing.T) {
 	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
 	f.advance(2 * time.Second)
 	for _, peer := range peers[3:] {
-		f.receive(peer, Message{Requests: listChunks(1, f.Self)})
+		f.receive(peer, Message{Requests: listSegments(1, f.Self)})
 	}
 	if f.advance(500 * millisecond); len(f.sentCounts) != 1 || f.sentCounts[peers[3]] != 1 {
 		t.Errorf("sentCounts is %v, expected one chunk for node %d", f.sentCounts, peers[3])

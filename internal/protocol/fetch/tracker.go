@@ -15,7 +15,7 @@ const (
 	latencySmoothing = 16
 	// A request is overdue after one timeout in which its peer delivered nothing, and after maxTimeoutCount in any case.
 	maxTimeoutCount = 3
-	// An overdue request is forgotten after abandonTimeoutCount timeouts, so that its peer can be asked again.
+	// An overdue request is forgotten after abandonTimeoutCount timeouts without a delivery, so that its peer can be asked again.
 	abandonTimeoutCount = 8
 	// A lost packet delays the items behind it by up to lossRoundTrips, which is no sign of a queue.
 	lossRoundTrips = 2
@@ -153,6 +153,19 @@ func (t *Tracker[K]) ListPending(sentBefore time.Duration) (requests []Request[K
 
 // IsPending reports whether key has a request that is not overdue.
 func (t *Tracker[K]) IsPending(key K) bool { return t.pendingCounts[key] > 0 }
+
+// CountPending returns the number of requests for key that are not overdue.
+func (t *Tracker[K]) CountPending(key K) int { return t.pendingCounts[key] }
+
+// ListKeys returns the keys of the pending and overdue requests to peer.
+func (t *Tracker[K]) ListKeys(peer genesis.Participant) (keys []K) {
+	if w := t.windows[peer]; w != nil {
+		for _, request := range w.requests {
+			keys = append(keys, request.key)
+		}
+	}
+	return keys
+}
 
 // IsIdle reports whether no request is pending.
 func (t *Tracker[K]) IsIdle() bool { return len(t.pendingCounts) == 0 }
@@ -309,7 +322,7 @@ func (t *Tracker[K]) getAbandonTime(w *window[K]) time.Duration {
 	if t.options.KeepsOverdue {
 		return math.MaxInt64
 	}
-	return w.requests[0].sentAt + abandonTimeoutCount*t.GetTimeout()
+	return max(w.requests[0].sentAt, w.deliveredAt) + abandonTimeoutCount*t.GetTimeout()
 }
 
 func (t *Tracker[K]) removeRequest(peer genesis.Participant, key K) (w *window[K], removed request[K], ok bool) {

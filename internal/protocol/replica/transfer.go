@@ -44,7 +44,7 @@ type transfer interface {
 	AddRefusal(now time.Duration, participant genesis.Participant)
 	HandleDamage(now time.Duration, chunk update.ChunkID)
 	HandleConsensus(now time.Duration)
-	HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool)
+	HandleSegment(now time.Duration, sender genesis.Participant, segment update.SegmentID, isStored bool)
 	DescribeUploadProblem() string
 }
 
@@ -133,10 +133,10 @@ func (r *Replica) AddReveal(now time.Duration, key dispersal.Key) {
 	r.round.gossip.AddKey(now, key.Participant, key.Reveal[:])
 }
 
-// HandleChunk reports a chunk that a neighbour sent. isStored is false if its payload was not expected.
+// HandleSegment reports a segment that a neighbour sent. isStored is false if its payload was not expected.
 // Like the other results of Ready.PayloadJobs, it requires that the payloads are open.
-func (r *Replica) HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool) {
-	r.round.transfer.HandleChunk(now, sender, chunk, isStored)
+func (r *Replica) HandleSegment(now time.Duration, sender genesis.Participant, segment update.SegmentID, isStored bool) {
+	r.round.transfer.HandleSegment(now, sender, segment, isStored)
 }
 
 // HandleAudit reports the stripes of an Audit job that the audit has seen.

@@ -76,9 +76,10 @@ func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []b
 			reply.Interest, t.requestCounts[peer] = t.options.Geometry.GetAllChunks(), 0
 		}
 		for participant, index := range message.Announcements.All() {
-			if t.requestCounts[peer] < maxGreedyRequests && reply.Requests.Count() < maxGreedyRequests/2 {
+			segment, end := t.options.Geometry.GetSegmentRange(index)
+			for ; segment < end && t.requestCounts[peer] < maxGreedyRequests && reply.Requests.Count() < maxGreedyRequests/2; segment++ {
 				t.requestCounts[peer]++
-				reply.Requests.Add(participant, 1<<index)
+				reply.Requests.Add(participant, segment)
 			}
 		}
 		if encoded := reply.Encode(); encoded != nil {
@@ -112,8 +113,8 @@ func (t *Transfer) GetNextTick() (at time.Duration, ok bool) {
 func (t *Transfer) Ready() dispersal.Ready {
 	ready := t.Protocol.Ready()
 	for _, send := range machine.Take(&ready.Sends) {
-		for _, chunk := range send.Chunks {
-			t.delayChunk(send.Peer, chunk)
+		for _, segment := range send.Segments {
+			t.delaySegment(send.Peer, segment)
 		}
 	}
 	for ; len(t.delayed) > 0 && t.delayed[0].at <= t.now; t.delayed = t.delayed[1:] {
@@ -138,35 +139,35 @@ func (t *Transfer) findVariant(peer genesis.Participant) (dispersal.Key, bool) {
 	return t.factory.FindVariant(t.options.Round, peer)
 }
 
-// delayChunk queues a chunk for the time at which the node sends it, if it ever does.
-func (t *Transfer) delayChunk(peer genesis.Participant, chunk update.ChunkID) {
+// delaySegment queues a segment for the time at which the node sends it, if it ever does.
+func (t *Transfer) delaySegment(peer genesis.Participant, segment update.SegmentID) {
 	delay := t.factory.GetServeDelay(t.options.Round, peer)
 	if delay < 0 {
 		return
 	}
 	at, schedule := t.now+delay, timing.New(t.options.Config)
-	if chunk.Participant == t.options.Self {
+	if segment.Participant == t.options.Self {
 		if t.startAttack(scenario.AdversaryWithhold) != nil {
 			return
 		}
 		lastPiece := t.options.Geometry.GetPieceChunks(t.options.Geometry.Layout.StripeCount - 1)
-		if lastPiece.Contains(chunk.Index) && t.startAttack(scenario.AdversaryWithholdPiece) != nil {
+		if lastPiece.Contains(t.options.Geometry.GetChunkIndex(segment.Index)) && t.startAttack(scenario.AdversaryWithholdPiece) != nil {
 			return
 		}
 		if slowUpload := t.startAttack(scenario.AdversarySlowUpload); slowUpload != nil {
-			if _, isScheduled := t.slowUploadTimes[chunk.Index]; !isScheduled {
-				interval := cmp.Or(slowUpload.Factor, 1) * float64(schedule.Grace()) / float64(t.options.Geometry.ChunkCount)
+			if _, isScheduled := t.slowUploadTimes[segment.Index]; !isScheduled {
+				interval := cmp.Or(slowUpload.Factor, 1) * float64(schedule.Grace()) / float64(t.options.Geometry.SegmentCount)
 				t.lastSlowUploadTime = max(t.lastSlowUploadTime, t.now) + time.Duration(interval)
-				t.slowUploadTimes[chunk.Index] = t.lastSlowUploadTime
+				t.slowUploadTimes[segment.Index] = t.lastSlowUploadTime
 			}
-			at = max(at, t.slowUploadTimes[chunk.Index])
+			at = max(at, t.slowUploadTimes[segment.Index])
 		}
 		if variant, isFound := t.findVariant(peer); isFound {
-			chunk.ID = variant.ID
+			segment.ID = variant.ID
 		}
 	}
 	index, _ := slices.BinarySearchFunc(t.delayed, at+1, func(send delayedSend, at time.Duration) int { return cmp.Compare(send.at, at) })
-	t.delayed = slices.Insert(t.delayed, index, delayedSend{at, dispersal.Send{Peer: peer, Chunks: []update.ChunkID{chunk}}})
+	t.delayed = slices.Insert(t.delayed, index, delayedSend{at, dispersal.Send{Peer: peer, Segments: []update.SegmentID{segment}}})
 }
 
 // alterReveal removes or replaces a light node's reveal. It leaves Data nil if nothing else remains.

@@ -205,14 +205,15 @@ func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes
 	sealKey := c.deriveSealKey(id.round, key)
 	pieces := id.generatePieces(c.Settings.Stripes)
 	largestSize := len(pieces[0].encodePlaintext())
-	chunkCount := min((largestSize+262143)/262144, 64/len(pieces))
-	chunkSize := (largestSize + chunkCount - 1) / chunkCount
+	chunkCount := min((largestSize+32767)/32768, 64/len(pieces))
+	segmentCount := chunkCount * ((largestSize + 262144*chunkCount - 1) / (262144 * chunkCount))
+	segmentSize := (largestSize + segmentCount - 1) / segmentCount
 	var nodes []sumNode
 	for stripe, p := range pieces {
 		data, term := c.encryptPiece(id, sealKey, stripe, p), p.computeFingerprintTerm(stripe, len(pieces))
-		for range chunkCount {
-			size := min(chunkSize, len(data))
-			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-chunk", uint8(len(nodes)), data[:size])))
+		for range segmentCount {
+			size := min(segmentSize, len(data))
+			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-segment", uint32(len(nodes)), data[:size])))
 			data, term = data[size:], 0
 		}
 	}

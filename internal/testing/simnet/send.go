@@ -65,7 +65,7 @@ func (h *Host) Send(id genesis.Participant, packet Packet) bool {
 // SendBulk is transport.Host.SendBulk. onAccepted, which may be nil, receives its result when it would return.
 func (h *Host) SendBulk(id genesis.Participant, packet Packet, onAccepted func(error)) {
 	if e := h.findNeighbor(id); e != nil {
-		byteCount := h.countSent(&packet, h.maxBulkBytes)
+		byteCount := h.countSent(&packet, transport.MaxBulkMessageBytes)
 		e.bulk.sendBulk(bulkMessage{segment{byteCount, e.buildDelivery(packet, byteCount)}, onAccepted})
 	} else if onAccepted != nil {
 		h.After(0, func() { onAccepted(transport.ErrNotNeighbor) })

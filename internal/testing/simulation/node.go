@@ -130,7 +130,7 @@ func (n *node) HandleNeighbor(peer genesis.Participant, purpose machine.Purpose,
 func (n *node) HandlePacket(peer genesis.Participant, packet simnet.Packet) {
 	if packet.Channel == machine.ChannelPayload {
 		if n.chunks != nil {
-			n.chunks.receiveChunk(peer, packet.Value.(roundChunk))
+			n.chunks.receiveSegment(peer, packet.Value.(roundSegment))
 		}
 		return
 	}
