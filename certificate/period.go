@@ -25,8 +25,11 @@ type PeriodState struct {
 }
 
 // Period returns the time from the previous round's closing to this round's deadline.
-func (c RoundContext) Period() time.Duration {
-	return c.Config.Settings.Period() << c.PeriodState.Exponent
+func (c RoundContext) Period() time.Duration { return c.PeriodState.Period(c.Config) }
+
+// Period returns the period of a round in which p and config are in force.
+func (p PeriodState) Period(config *genesis.Config) time.Duration {
+	return config.Settings.Period() << p.Exponent
 }
 
 // IsOverloaded reports whether t accepts under half of the weight, although half of it had timely headers. A third of the
@@ -34,6 +37,16 @@ func (c RoundContext) Period() time.Duration {
 func (t Table) IsOverloaded(config *genesis.Config) bool {
 	accepted, rejected, total := t.SumWeight(config, Accept), t.SumWeight(config, Rejected), config.TotalWeight()
 	return 2*accepted < total && 2*(accepted+rejected) >= total && 3*rejected >= total
+}
+
+// Count returns the number of entries of the given kind.
+func (t Table) Count(kind Kind) (count int) {
+	for _, value := range t {
+		if value.Kind == kind {
+			count++
+		}
+	}
+	return count
 }
 
 // SumWeight returns the weight of the labs whose entry has the given kind.

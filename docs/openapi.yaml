@@ -373,6 +373,7 @@ components:
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
         seconds_since_confirmation: {type: number, minimum: 0, description: "Since another full node confirmed that it has no further certificate, or since the start. About 1 on a connected node, until the run ends."}
+        round_period_seconds: {type: number, description: "The period in force: round_period, or up to 8 times that after overloaded rounds."}
         seconds_to_deadline: {type: number, minimum: 0, description: An upper bound of the time until the full nodes stop taking headers. It only falls. The round period until round 1's timer starts.}
         seconds_to_publish: {type: number, minimum: 0, description: When the trainer should have sent its update.}
         network_id: {$ref: "#/components/schemas/Hash"}
@@ -401,6 +402,7 @@ components:
               outcome: {enum: [accept, exclude]}
               reason: {enum: [missing, rejected, equivocation, banned]}
               accepted_count: {$ref: "#/components/schemas/Count", description: The accepted updates of all labs.}
+              rejected_count: {$ref: "#/components/schemas/Count", description: The rejected updates of all labs.}
               required_count: {$ref: "#/components/schemas/Count", description: 'The fewest updates that can move the model, if they come from the heaviest labs.'}
               model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate and until the round's model is certified.}
               unmoved_reason: {type: string, description: Why `model_moved` is false. Absent while the round may still move the model.}
@@ -461,7 +463,7 @@ components:
         network_id: {$ref: "#/components/schemas/Hash"}
         config_digest: {$ref: "#/components/schemas/Hash", description: Identifies this roster and these settings.}
         name: {type: string}
-        round_period_seconds: {type: number}
+        round_period_seconds: {type: number, description: As in the status. settings has round_period.}
         settings: {type: object, description: "The genesis file's [settings], as amended."}
         model:
           type: object

@@ -112,3 +112,12 @@ node among the replies may have decided.
 
 A clean stop of 5 s across the closing lost the update, because only the lab has the key. Waiting for the reveal alone would stop a full node in the middle of the aggregation, when its
 stripes need substitutes, so `Drain` waits for the model. With a deadline beyond the timeout it stops after the upload instead: a stop at the timeout could fall on the closing.
+
+## Deleting the prediction
+
+The held answer, its margins and the suspicion of a partition all served to make a 202 predict that a header is timely. Each fix added a condition, and one case [could not be fixed](bugs/bug-late-deadline-after-early-closing.md).
+Since 0.5.0 a 202 says only `queued`, and the deadline is an upper bound. The sections above on the 202 describe deleted code.
+
+What remained of the clock had four booleans for doubt. They are now two named values in `roundclock`: the `Basis` of a deadline, and the node's `continuity` across rounds.
+
+After a partition of 5 s, the first deadline of a node can again be late, also in the cases that the suspicion had covered. In ten simulated partitions, samples corrected it within 4 s, and no update was lost.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -83,6 +84,15 @@ func listAlerts(status Status, config *genesis.Config) []string {
 		addAlert("A proposal has a quorum. It takes effect when a round ends; the next deadline is in %s.",
 			time.Duration(status.SecondsToDeadline)*time.Second)
 	}
+	if rollback := status.cancelledRollback; rollback != nil {
+		addAlert("The rollback to round %d has not taken effect, because the full nodes skipped round %d, which agreed on it. It needs another vote.",
+			rollback.TargetRound, rollback.AgreedRound)
+	}
+	if period := status.period; period > config.Settings.Period() {
+		addAlert("The period is %v instead of %v, because consecutive rounds rejected over a third of the weight and accepted under half of it. "+
+			"It halves after %d rounds without that. `jinhollow roster propose --set round_period=%v` keeps it.",
+			period, config.Settings.Period(), certificate.PeriodCooldownRounds, period)
+	}
 	return append(alerts, listOutcomeAlerts(status)...)
 }
 
@@ -138,6 +148,10 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 		alerts = append(alerts, fmt.Sprintf(
 			"This lab was excluded as %s in round %d, and did not count in %d of the last %d rounds. `jinhollow explain %d %d` says why.",
 			last.Reason, last.Round, excludedCount, len(rounds), last.Round, last.participant))
+	}
+	if last.isOverloaded || last.Reason == certificate.Rejected.String() && last.RejectedCount > 1 {
+		alerts = append(alerts, fmt.Sprintf("Round %d rejected %d of the %d updates that were published in time.",
+			last.Round, last.RejectedCount, last.RejectedCount+last.AcceptedCount))
 	}
 	for _, round := range rounds {
 		if round.ClipFactor > 0 && round.ClipFactor < minClipFactor {

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 func getDocument(t *testing.T, lab *nodetest.Lab, path string) string {
@@ -206,5 +208,38 @@ func TestRemovedLabThatRestartsDuringTheHandoverIsReportedAsRemoved(t *testing.T
 		if document := getDocument(t, lab, "/v1/status"); !strings.Contains(document, `"phase":"removed"`) {
 			t.Errorf("20 s after the restart the status is %s, expected the phase removed", document)
 		}
+	})
+}
+
+// The light labs 4 to 8 stop after they have sent their headers.
+func TestStatusNamesRejectionsAndTheLongerPeriod(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 9, FullNodes: 4, Period: alertTestOptions.Period}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		for _, lab := range w.Labs[4:] {
+			lab.Stop()
+		}
+		for round := uint64(2); round <= 3; round++ {
+			waitForDocument(t, w.Labs[0], "/v1/status", `"round_period_seconds":10,`)
+			baseModelHash := w.Labs[0].GetStatus().ModelHash
+			for _, lab := range w.Labs[:4] {
+				lab.MustPublish(round)
+			}
+			for _, lab := range w.Labs[4:] {
+				header := certificate.Header{Participant: genesis.Participant(lab.Index), Round: round, BaseModelHash: baseModelHash, PayloadHash: signing.Hash{1}}
+				w.Labs[0].SendHeader(header.Sign(w.Config.NetworkID, lab.Key), 1, 2, 3)
+			}
+			w.WaitForRound(round)
+		}
+		for _, lab := range w.Labs[:4] {
+			if timeLeft := lab.GetStatus().TimeToDeadline; timeLeft <= alertTestOptions.Period {
+				t.Errorf("lab %d has %v left in round 4, expected over %v", lab.Index, timeLeft, alertTestOptions.Period)
+			}
+			waitForDocument(t, lab, "/v1/status", `"round_period_seconds":20,`, "The period is 20s instead of 10s", "Round 3 rejected 5 of the 9 updates")
+			waitForDocument(t, lab, "/v1/network", `"round_period_seconds":20,`)
+		}
+		w.Labs[0].Stop()
+		w.Labs[0].Start()
+		waitForDocument(t, w.Labs[0], "/v1/status", `"round_period_seconds":20,`)
 	})
 }

@@ -72,7 +72,7 @@ type evidenceEntry struct {
 func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	config := s.node.GetConfig()
 	result := overview{
-		Status: s.buildStatus(r.Context()), NetworkName: config.Name, Period: config.Settings.Period().Seconds(),
+		Status: s.buildStatus(r.Context()), NetworkName: config.Name, Period: s.node.GetStatus().Period.Seconds(),
 		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.GetTraffic()),
 	}
 	for _, member := range config.Members {

@@ -33,6 +33,8 @@ type RecentRound struct {
 	// AcceptedCount counts the updates of all labs. With fewer than RequiredCount the model does not move.
 	AcceptedCount int `json:"accepted_count"`
 	RequiredCount int `json:"required_count"`
+	// RejectedCount counts the updates of all labs that were published in time, and rejected.
+	RejectedCount int `json:"rejected_count"`
 	// ModelMoved is also false if a rollback or a skipped aggregate has discarded the updates, and until the model is certified.
 	ModelMoved bool `json:"model_moved"`
 	// UnmovedReason says why ModelMoved is false. It is empty while the round may still move the model.
@@ -44,6 +46,8 @@ type RecentRound struct {
 
 	// participant is the lab's number in Round. A lab that was removed and added again has had two.
 	participant genesis.Participant
+	// isOverloaded is certificate.Table.IsOverloaded.
+	isOverloaded bool
 }
 
 // recentRoundCache reads the archive only when the node has advanced, and on its own goroutine, so that a status
@@ -66,6 +70,8 @@ type rollbackStatus struct {
 	// rollback is nil if there is none. With isUnknown a later one may exist.
 	rollback  *ledger.Rollback
 	isUnknown bool
+	// cancelled is the result of findCancelledRollback.
+	cancelled *ledger.Rollback
 }
 
 // listRounds returns the rounds in ascending order, and the last rollback, which is nil if there certainly is none.
@@ -86,7 +92,7 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 					list.lastRollback.rollback = &rollbacks[len(rollbacks)-1]
 				}
 			}
-			if !isComplete {
+			if list.lastRollback.cancelled, err = findCancelledRollback(n); !isComplete || err != nil {
 				list.expiresAt = time.Now().Add(incompleteListTTL)
 			}
 			c.latest.Store(list)
@@ -104,11 +110,32 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 	isOutdated := func(round RecentRound) bool {
 		return round.Round <= status.FinalizedRound && !round.ModelMoved && round.UnmovedReason == ""
 	}
-	lastRollback := &rollbackStatus{list.lastRollback.rollback, list.lastRollback.isUnknown || !isCurrent(list)}
+	lastRollback := &rollbackStatus{list.lastRollback.rollback, list.lastRollback.isUnknown || !isCurrent(list), list.lastRollback.cancelled}
 	if *lastRollback == (rollbackStatus{}) {
 		lastRollback = nil
 	}
 	return slices.DeleteFunc(slices.Clone(list.rounds), isOutdated), lastRollback
+}
+
+// findCancelledRollback returns the last agreed rollback if the full nodes skipped its round, and the labs have trained fewer than
+// maxRecentRounds rounds since.
+func findCancelledRollback(n *node.Node) (*ledger.Rollback, error) {
+	history, config := n.GetLedgerHistory(), n.GetConfig()
+	for end, runningCount := max(n.GetStatus().Round, config.FirstRound), uint64(0); config.FirstRound > 1; end, config = config.FirstRound, history.GetConfig(config.FirstRound-1) {
+		if config.Settings.State == genesis.Running {
+			runningCount += end - config.FirstRound
+		}
+		if runningCount >= maxRecentRounds {
+			break
+		}
+		if config.Rollback != nil {
+			if outcome, err := history.GetRollbackOutcome(config.FirstRound-1, config.Rollback); outcome != ledger.RollbackSkipped {
+				return nil, err
+			}
+			return &ledger.Rollback{AgreedRound: config.FirstRound - 1, TargetRound: config.Rollback.Round}, nil
+		}
+	}
+	return nil, nil
 }
 
 // loadRecentRounds omits a round in which the lab could not publish, and one that the archive has to fetch again.
@@ -132,6 +159,7 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 		rounds = append(rounds, RecentRound{
 			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
+			RejectedCount: table.Count(certificate.Rejected), isOverloaded: table.IsOverloaded(record.Config),
 			ModelMoved: reason == "" && record.Model != nil, UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
 		if round == status.FinalizedRound {

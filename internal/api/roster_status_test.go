@@ -69,6 +69,12 @@ func TestSkippedRollbackIsNotReported(t *testing.T) {
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/status", "the full nodes skipped its rollback to round 1"), "last_rollback", "undone", "rolled")
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/ledger", `"undone":false`), `"undone":true`)
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/rounds/10/origins/0/explanation", `"outcome":"accept"`), "undone")
+		const alert = "The rollback to round 1 has not taken effect, because the full nodes skipped round 18"
+		for round := uint64(19); round < 19+maxRecentRounds; round++ {
+			waitForDocument(t, w.Labs[4], "/v1/status", alert)
+			w.RunRound(round)
+		}
+		requireAbsent(t, getDocument(t, w.Labs[4], "/v1/status"), alert)
 	})
 }
 

@@ -67,7 +67,7 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	status := s.convertStatus(nodeStatus)
 	recentRounds, lastRollback := s.recentRounds.listRounds(ctx, s.node, nodeStatus)
 	if status.RecentRounds = recentRounds; lastRollback != nil {
-		status.LastRollback, status.LastRollbackUnknown = lastRollback.rollback, lastRollback.isUnknown
+		status.LastRollback, status.LastRollbackUnknown, status.cancelledRollback = lastRollback.rollback, lastRollback.isUnknown, lastRollback.cancelled
 	}
 	status.DialErrors, status.lastRunningRound = s.node.ListDialFailures(), s.node.FindLastRunningRound(nodeStatus.DecidedRound)
 	status.Membership, status.Participant = s.node.GetMembership()
@@ -157,6 +157,8 @@ func (s *Server) convertStatus(status node.Status) Status {
 		Conflict:           status.Conflict,
 
 		SecondsSinceConfirmation: status.ConfirmationAge.Seconds(),
+		RoundPeriodSeconds:       status.Period.Seconds(),
+		period:                   status.Period,
 	}
 }
 
@@ -168,6 +170,7 @@ func (c *Client) GetConfirmedStatus(ctx context.Context) (status Status, err err
 
 func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
 	network := DescribeNetwork(s.node.GetConfig())
+	network.RoundPeriodSeconds = s.node.GetStatus().Period.Seconds()
 	network.Addresses = map[genesis.Participant]string{}
 	for participant := range genesis.Participant(len(network.Members)) {
 		if address := s.node.GetAddress(participant); address != network.Members[participant].Address {

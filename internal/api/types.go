@@ -4,6 +4,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
@@ -73,6 +74,8 @@ type Status struct {
 
 	// SecondsSinceConfirmation is node.Status.ConfirmationAge.
 	SecondsSinceConfirmation float64 `json:"seconds_since_confirmation"`
+	// RoundPeriodSeconds is node.Status.Period.
+	RoundPeriodSeconds float64 `json:"round_period_seconds"`
 
 	Membership   node.Membership `json:"membership"`
 	RecentRounds []RecentRound   `json:"recent_rounds"`
@@ -96,6 +99,10 @@ type Status struct {
 	// Alerts states in sentences which of the above needs an operator's attention.
 	Alerts []string `json:"alerts"`
 
+	// cancelledRollback is a recent one on which the labs agreed, and whose round the full nodes skipped.
+	cancelledRollback *ledger.Rollback
+	// period is RoundPeriodSeconds.
+	period time.Duration
 	// lastRunningRound is the last decided round that was not paused.
 	lastRunningRound uint64
 	// peerConfig has the participants of WaitingFor and DialErrors. With a bootstrap file it may be ahead of the node's chain.

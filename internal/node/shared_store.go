@@ -15,7 +15,7 @@ type sharedStore struct{ node *Node }
 func convertHead(head *chain.Head) catchup.Head {
 	return catchup.Head{
 		CertifiedRound: head.CertifiedRound, PreviousDigest: head.PreviousDigest, ModelHash: head.ModelHash,
-		Config: head.Config, Seed: head.Seed, Bans: head.Bans, Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
+		Config: head.Config, Seed: head.Seed, Bans: head.Bans, PeriodState: head.PeriodState, Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
 	}
 }
 

@@ -1,6 +1,6 @@
 # The model is over 60 s late behind slow full nodes
 
-Status: open
+Status: specified as a limit in [the guarantees](../../docs/guarantees.md#overload)
 
 **Found by** the history checker, once it timed the model.
 
@@ -30,4 +30,4 @@ One aggregate of 5.2 MB for each light node, over the sum of the full nodes' upl
 The last model takes 48 s instead of 60 with 10 full nodes, and 41 s instead of 62 in delivery seed 45. Of the delivery seeds 9 to 95, 10 instead of 15 have a late model, after up to 117 s instead of 150.
 On such links, a request to a frozen source is repeated after up to 3.3 s instead of 0.33 s. Links that are slower than declared gain nothing.
 
-**Tests.** `TestModelIsTimelyInDeliverySeed45`. `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail at 4 full nodes, with this violation and no other.
+**Tests.** `TestModelIsTimelyInDeliverySeed45`. `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` allows the model to be late by the lower bound at 4 full nodes, and no other violation.

@@ -116,7 +116,9 @@ func (m *Machine) advance(now time.Duration) {
 	}
 }
 
-func (m *Machine) getSchedule() timing.Schedule { return m.timing.GetSchedule(m.head.Config) }
+func (m *Machine) getSchedule() timing.Schedule {
+	return m.timing.GetSchedule(m.head.Config, m.head.PeriodState)
+}
 
 // getHeadRole returns the role in the newest known configuration, whose full nodes the queries ask.
 func (m *Machine) getHeadRole() Role {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // reconnectToMinority returns a light node that has had no link for 5 s, and now reaches 3 of 10 full nodes.
@@ -70,16 +70,18 @@ func TestOldCertificatesOfAMinorityDoNotMakeAReconnectedNodeCurrent(t *testing.T
 }
 
 // See journal/bugs/bug-one-neighbor-after-reconnect.md.
-func TestNodeWithoutAQuorumIsCurrentAfterItHasMissedARound(t *testing.T) {
-	knownbug.ExpectFailure(t, "follows the certificates, and is not current", func(t *testing.T) {
-		c, light := reconnectToMinority(t)
+func TestNodeThatHasMissedARoundIsCurrentOnlyOnceItReachesAQuorum(t *testing.T) {
+	c, light := reconnectToMinority(t)
+	c.certifyRound(c.nodes[:10], missing)
+	for range 10 {
 		c.certifyRound(c.nodes[:10], missing)
-		for range 10 {
-			c.certifyRound(c.nodes[:10], missing)
-			c.runFor(10 * time.Second)
-		}
-		if !light.IsCurrent(12) {
-			t.Errorf("the node follows the certificates, and is not current: %s", light.ExplainState())
-		}
-	})
+		c.runFor(10 * time.Second)
+	}
+	if light.head.CertifiedRound != 12 || light.IsCurrent(12) {
+		t.Errorf("CertifiedRound is %d and IsCurrent %t, expected 12 and false", light.head.CertifiedRound, light.IsCurrent(12))
+	}
+	c.heal()
+	if c.runFor(timing.Defaults.CallTimeout + 2*time.Second); !light.IsCurrent(12) {
+		t.Errorf("the node reaches a quorum, and is not current: %s", light.ExplainState())
+	}
 }

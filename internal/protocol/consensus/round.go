@@ -143,7 +143,7 @@ func NewWithAuthor(options Options, author Author) *Round {
 		panic(fmt.Sprintf("participant %d is not a full node in round %d", options.Self, options.Round))
 	}
 	r := &Round{hasInput: true, roundState: roundState{
-		options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config), layout: layout, author: author,
+		options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config, options.PeriodState), layout: layout, author: author,
 	}}
 	parameters := dag.Parameters{RoundContext: options.RoundContext, StripeCount: layout.GetStripeCount(), SignatureCache: options.SignatureCache}
 	parameters.Tuning, r.Load.Memory, r.Load.StallLag = options.Tuning, r.timing.IdleTimeout, r.timing.StallLag

@@ -104,7 +104,7 @@ func NewBuffer(graph *Graph) *Buffer {
 		graph: graph, byHash: map[signing.Hash]*pendingEvent{}, byPosition: map[position]*pendingEvent{},
 		pendingBytes: make([]int, creatorCount), positionWaiters: map[position][]*pendingEvent{}, missing: map[ID]*missingEvent{},
 		heldHeights: make([]uint32, creatorCount), fetcher: newFetcher(creatorCount),
-		admissionLimit: admissionLimit{accounts: make([]eventAccount, creatorCount)}, timing: graph.Tuning.GetSchedule(graph.Config),
+		admissionLimit: admissionLimit{accounts: make([]eventAccount, creatorCount)}, timing: graph.Tuning.GetSchedule(graph.Config, graph.PeriodState),
 	}
 	graph.buffer = b
 	return b

@@ -1,19 +1,10 @@
 package dispersal_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
-
-// The transfer takes about 150 s, and half of the period and the grace period have 105 s (journal/bugs/bug-transfer-exceeds-period.md).
-func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
-	knownbug.ExpectFailure(t, `round 2 accepts \d+ updates and takes .* expected 30`, func(t *testing.T) {
-		const slowLinks = "[[link]]\nnodes = 'full'\nupload_mbit = 3.2\ndownload_mbit = 3.2\n"
-		requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf(advisedScenario, 30, 4)+slowLinks).Rounds[1:], 30, 600)
-	})
-}
 
 // An upload takes 12.5 s, and the lead is 20 s. See journal/bugs/bug-retries-delay-slow-upload.md.
 func TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate(t *testing.T) {

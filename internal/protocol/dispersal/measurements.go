@@ -84,7 +84,7 @@ func (m *Machine) SetMeasurements(measurements Measurements) {
 // EstimatePublishLead is Round.GetPublishLead for a round that is not open yet. It assumes the declared link rate.
 func EstimatePublishLead(options RoundOptions, measurements Measurements) time.Duration {
 	a := advisor{roundState: &roundState{
-		RoundOptions: options, timing: options.Tuning.GetSchedule(options.Config), labCount: len(listUpdateOrder(options.Config, options.Round)),
+		RoundOptions: options, timing: options.Tuning.GetSchedule(options.Config, options.PeriodState), labCount: len(listUpdateOrder(options.Config, options.Round)),
 	}}
 	a.creator, _ = a.Config.CreatorIndex(a.Self)
 	a.applyLinkRate(0)

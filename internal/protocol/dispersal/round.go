@@ -51,6 +51,8 @@ type RoundOptions struct {
 	Self     genesis.Participant
 	Layout   *availability.Layout
 	Geometry *update.Geometry
+	// PeriodState is that of the round's context.
+	PeriodState certificate.PeriodState
 	// Tuning is optional.
 	Tuning *timing.Parameters
 	// AuditStripes are the stripes that the audit needs for an approval.
@@ -155,7 +157,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	memberCount := len(options.Config.Members)
 	r := &Round{keys: map[update.ID]bool{}, nextPoll: machine.At(now + options.Tuning.Resolve().NeighborSetup())}
 	r.roundState = roundState{
-		RoundOptions: options, machine: m, ready: &m.ready, timing: options.Tuning.GetSchedule(options.Config), openedAt: now,
+		RoundOptions: options, machine: m, ready: &m.ready, timing: options.Tuning.GetSchedule(options.Config, options.PeriodState), openedAt: now,
 		entries: make([]entry, memberCount), peersByID: make([]*peer, memberCount),
 		order: listUpdateOrder(options.Config, options.Round), lastStep: now,
 	}

@@ -49,9 +49,6 @@ func (r *Round) DescribeUploadProblem() string {
 	switch {
 	case own != nil && own.acknowledged|r.entries[r.Self].stored != r.Geometry.GetAllChunks():
 		return "the stored update is damaged or missing, and no full node has the lost chunks; publish the same update again"
-	case m.measurements.TransferTime > maxLead+r.timing.Grace():
-		return fmt.Sprintf("the full nodes' links need %v for a round's updates, but at most %v are available; "+
-			"the network needs faster links or a longer round_period", m.measurements.TransferTime.Round(time.Second), maxLead+r.timing.Grace())
 	case isUplinkSlow && (r.publisher.isUploading() || m.wasUploadIncomplete || uploadTime > maxLead):
 		advice := "publish no later than seconds_to_publish advises"
 		if uploadTime > maxLead {

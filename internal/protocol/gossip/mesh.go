@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -30,7 +31,7 @@ type Mesh struct {
 
 // NewMesh returns the Mesh of self, which must be a full node of config. Many nodes may share topology.
 func NewMesh(config *genesis.Config, self genesis.Participant, topology *Topology, tuning *timing.Parameters) *Mesh {
-	m := &Mesh{topology: topology.copyGraph(), timing: tuning.GetSchedule(config)}
+	m := &Mesh{topology: topology.copyGraph(), timing: tuning.GetSchedule(config, certificate.PeriodState{})}
 	creator, _ := config.CreatorIndex(self)
 	neighbors := topology.GetNeighbors(creator)
 	var candidates []genesis.Participant

@@ -100,7 +100,7 @@ func Wrap(core *consensus.Round, options Options) *Round {
 	if options.Topology == nil {
 		options.Topology = NewTopology(config)
 	}
-	count, memberCount, schedule := len(config.FullNodes), len(config.Members), core.GetGraph().Tuning.GetSchedule(config)
+	count, memberCount, schedule := len(config.FullNodes), len(config.Members), core.GetGraph().Tuning.GetSchedule(config, core.GetGraph().PeriodState)
 	return &Round{
 		core: core, graph: core.GetGraph(), options: options, config: config, number: core.GetGraph().Round,
 		self: core.GetSelf(), creatorCount: count, topology: options.Topology, timing: schedule,

@@ -15,6 +15,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{HasModel: r.model != nil, BlobAdmission: r.blobAdmission, status: Status{
 		Participant: r.roster.Self, Full: r.roster.IsFull, NeighborCount: len(r.links.neighbors),
 		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.GetDecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
+		Period: r.head.PeriodState.Period(r.head.Config),
 	}}
 	round, status := r.round, &snapshot.status
 	if r.model != nil {
@@ -31,7 +32,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 		status.UploadProblem = round.transfer.DescribeUploadProblem()
 	}
 	if round != nil && round.state == stateOpen {
-		status.TimeToDeadline = round.Config.Settings.Period()
+		status.TimeToDeadline = round.Period()
 		snapshot.deadline = round.deadline
 	}
 	return snapshot
@@ -40,7 +41,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 // getPublishLead returns Status.PublishLead. Saturated CPUs delay both the signing of a header and its spreading. The
 // saturation begins only when the labs publish, so the current lag does not predict it.
 func (r *Replica) getPublishLead() time.Duration {
-	schedule := r.timing.GetSchedule(r.round.Config)
+	schedule := r.getSchedule()
 	lead := r.round.estimatedLead
 	if r.round.transfer != nil {
 		lead = r.round.transfer.GetPublishLead()
@@ -123,7 +124,7 @@ func (r *Replica) getPhase() (phase Phase, stallReason string) {
 // mayAwaitUploads reports whether a round that has closed early is still within OverdueDelay of its deadline, until which it waits for uploads.
 func (r *Replica) mayAwaitUploads() bool {
 	deadline, isSet := r.round.deadline.Get()
-	return r.round.state == stateDeadline && r.isClosed() && isSet && r.now-deadline <= r.timing.GetSchedule(r.round.Config).OverdueDelay()
+	return r.round.state == stateDeadline && r.isClosed() && isSet && r.now-deadline <= r.getSchedule().OverdueDelay()
 }
 
 func (r *Replica) explainStall() string {

@@ -132,7 +132,7 @@ func (r *Replica) countOnlineNode() {
 	round := r.round
 	if round.onlineCount++; round.onlineCount == round.Config.Quorum() && round.Round == 1 {
 		r.logger.Info("a quorum of full nodes is online", "round", round.Round)
-		r.catchUp.SetDeadline(r.now, r.now+round.Config.Settings.Period(), roundclock.Observed)
+		r.catchUp.SetDeadline(r.now, r.now+round.Period(), roundclock.Observed)
 		r.followDeadline()
 	}
 }
@@ -189,5 +189,5 @@ func (r *Replica) maintainMesh() {
 
 // isOverdue reports whether the open round has waited too long for its next certificate.
 func (r *Replica) isOverdue() bool {
-	return r.round.state > stateOpen && r.now-r.round.progressAt > r.timing.GetSchedule(r.round.Config).OverdueDelay()
+	return r.round.state > stateOpen && r.now-r.round.progressAt > r.getSchedule().OverdueDelay()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -71,6 +72,11 @@ type round struct {
 	lastHeaderAt       machine.Deadline
 	hasSubmittedChange bool
 	hasSignedModel     bool
+}
+
+// getSchedule returns that of the open round.
+func (r *Replica) getSchedule() timing.Schedule {
+	return r.timing.GetSchedule(r.round.Config, r.round.PeriodState)
 }
 
 func (r *Replica) getFinalizedRound() uint64 {

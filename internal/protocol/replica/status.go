@@ -40,6 +40,8 @@ type Status struct {
 	// ModelHash is the hash of that model.
 	FinalizedRound uint64
 	ModelHash      signing.Hash
+	// Period is that of the round after the last certified one. Overload makes it a multiple of round_period.
+	Period time.Duration
 	// TimeToDeadline is an upper bound, which only falls while Round is open. Until the timer of
 	// round 1 starts it is the round period.
 	TimeToDeadline time.Duration

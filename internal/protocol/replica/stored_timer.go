@@ -44,7 +44,7 @@ func (r *Replica) resumeTimer() {
 		return
 	}
 	if timeLeft := time.Duration(binary.BigEndian.Uint64(data)); bytes.Equal(data, r.encodeTimer(timeLeft)) {
-		timeLeft = min(max(timeLeft, timing.MinResumedTime), r.round.Config.Settings.Period())
+		timeLeft = min(max(timeLeft, timing.MinResumedTime), r.round.Period())
 		r.catchUp.GetClock().Resume(r.now, r.now+timeLeft)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // Round 1 waits for a quorum's online notes. A round that opens again keeps its earlier deadline.
 func (r *Replica) startTimer() {
 	if number := r.round.Round; number > 1 {
-		at, basis := r.closing.GetDeadline(r.now, number, r.timing.GetSchedule(r.round.Config))
+		at, basis := r.closing.GetDeadline(r.now, number, r.getSchedule())
 		r.catchUp.SetDeadline(r.now, at, basis)
 	}
 	r.resumeTimer()
@@ -55,5 +55,5 @@ func (r *Replica) getTimeToDeadline() time.Duration {
 	if deadline, isRunning := r.round.deadline.Get(); isRunning {
 		return max(deadline-r.now, 0)
 	}
-	return r.round.Config.Settings.Period()
+	return r.round.Period()
 }

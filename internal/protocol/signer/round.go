@@ -101,9 +101,9 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 	}
 	// The deadline and the vote need a quorum of events. The grace period between them needs verdicts, which wait for payloads.
 	s.Tick(now)
-	timeout := s.timing.GetSchedule(s.head.Config).StandbyTimeout()
+	timeout := s.timing.GetSchedule(s.head.Config, s.head.PeriodState).StandbyTimeout()
 	if isInGrace {
-		timeout = s.timing.GetSchedule(s.head.Config).StandbyVerdictTimeout()
+		timeout = s.timing.GetSchedule(s.head.Config, s.head.PeriodState).StandbyVerdictTimeout()
 	}
 	r.standbyEnd = machine.At(now + timeout)
 }

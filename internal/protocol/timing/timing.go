@@ -9,6 +9,7 @@ package timing
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
@@ -33,12 +34,14 @@ type Schedule struct {
 	ProcessingDelay time.Duration
 }
 
-// New returns the Schedule of config under Defaults, for code outside a replica.
-func New(config *genesis.Config) Schedule { return Defaults.GetSchedule(config) }
+// New returns the Schedule of config under Defaults and without overload, for code outside a replica.
+func New(config *genesis.Config) Schedule {
+	return Defaults.GetSchedule(config, certificate.PeriodState{})
+}
 
-// GetSchedule returns the Schedule of the rounds in which config is in force. p may be nil.
-func (p *Parameters) GetSchedule(config *genesis.Config) Schedule {
-	return Schedule{Parameters: p.Resolve(), Period: config.Settings.Period(), FullNodeCount: len(config.FullNodes)}
+// GetSchedule returns the Schedule of the rounds in which config and state are in force. p may be nil.
+func (p *Parameters) GetSchedule(config *genesis.Config, state certificate.PeriodState) Schedule {
+	return Schedule{Parameters: p.Resolve(), Period: state.Period(config), FullNodeCount: len(config.FullNodes)}
 }
 
 // addPerNode returns base plus increment for each full node.

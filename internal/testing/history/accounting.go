@@ -70,7 +70,7 @@ func (h *History) accountForLabs(round *roundHistory) roundAccount {
 	account := roundAccount{round: round.number, labs: map[string][]int{}}
 	m := h.getMilestones(round)
 	// A cut that comes before any timer could expire had every lab's header.
-	limit := max(m.expiry, m.open.add(h.GetConfig(round.number).Settings.Period()/2)).add(-h.getSpreadTime())
+	limit := max(m.expiry, m.open.add(h.GetPeriod(round.number)/2)).add(-h.getSpreadTime())
 	for _, decision := range h.listDecisions(round.number) {
 		node := int(decision.Participant)
 		if node >= len(h.nodes) || !h.scenario.IsHonest(node, round.number) {

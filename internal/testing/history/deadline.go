@@ -3,9 +3,20 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 )
+
+// GetPeriod returns the period of a round, as far as the previous round's document shows.
+func (h *History) GetPeriod(number uint64) time.Duration {
+	var state certificate.PeriodState
+	if previous := h.rounds[number-1]; previous != nil && previous.document != nil {
+		state = previous.document.NextPeriodState.Value
+	}
+	return state.Period(h.GetConfig(number))
+}
 
 // findQuorumTime returns when f+1 correct full nodes had taken a step, which makes all others follow, or 0.
 func (h *History) findQuorumTime(round *roundHistory, getStep func(*nodeRound) Time) Time {
@@ -27,7 +38,7 @@ func (h *History) findQuorumTime(round *roundHistory, getStep func(*nodeRound) T
 func (h *History) measureDeadlineShift(round *roundHistory) float64 {
 	getDeadline := func(steps *nodeRound) Time { return cmp.Or(steps.deadline, steps.cut) }
 	opening, closing := h.findQuorumTime(round, func(steps *nodeRound) Time { return steps.open }), h.findQuorumTime(round, getDeadline)
-	previous, period := opening, h.GetConfig(round.number).Settings.Period()
+	previous, period := opening, h.GetPeriod(round.number)
 	if earlier := h.rounds[round.number-1]; earlier != nil {
 		previous = h.findQuorumTime(earlier, getDeadline)
 	}

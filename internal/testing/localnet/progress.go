@@ -122,7 +122,7 @@ func (l *launcher) isStalled() bool {
 	if l.Scenario.Rounds == 0 || l.pendingFaultCount > 0 || l.hasExternalOutage() {
 		return false
 	}
-	timeout := l.Scenario.Genesis.Period() + 3*history.FinalityLimit/2
+	timeout := l.history.GetPeriod(l.history.GetFinalizedRound()+1) + 3*history.FinalityLimit/2
 	if l.Placement.isMultiHost() {
 		// Other hosts may start later, or fail.
 		timeout *= 2

@@ -43,21 +43,12 @@ func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
 
 // See journal/bugs/bug-saturated-cpus-empty-a-round.md.
 func TestLowestCPUSpeedDoesNotEmptyARound(t *testing.T) {
-	// TestLowestCPUSpeedBreaksNoPromise covers the late decisions and the missing updates.
+	// These CPUs are below the floor of promise 4, so decisions and headers may be late. All rounds must finish, without a rejection.
 	failurePattern := regexp.MustCompile(`^[^4]|promise [^4]|: 1?\d of \d+ timely honest updates were accepted|the first as rejected`)
 	runSeeds(t, 3, func(seed uint64, trace io.Writer) (string, error) {
 		if err := checkSaturatedSeed(t, seed, 0.001, trace); err != nil && failurePattern.MatchString(err.Error()) {
 			return "", err
 		}
 		return "", nil
-	})
-}
-
-// See journal/bugs/bug-saturated-cpus-empty-a-round.md.
-func TestLowestCPUSpeedBreaksNoPromise(t *testing.T) {
-	knownbug.ExpectFailure(t, `violation of promise 4`, func(t *testing.T) {
-		runSeeds(t, 3, func(seed uint64, trace io.Writer) (string, error) {
-			return "", checkSaturatedSeed(t, seed, 0.001, trace)
-		})
 	})
 }

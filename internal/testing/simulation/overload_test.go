@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+)
+
+// With links of 3.2 Mbit/s a round's transfer takes longer than the period (journal/bugs/bug-transfer-exceeds-period.md).
+// All 30 updates need 6.5 Mbit/s, and the model needs 15 of them.
+func TestOverloadLengthensThePeriodUntilTheModelMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 30 labs for 7 rounds")
+	}
+	for _, mbit := range []float64{3.2, 2} {
+		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
+			t.Parallel()
+			r := parseScenarioRun(t, fmt.Sprintf(`
+labs = 30
+full_nodes = 4
+rounds = 7
+genesis = {round_period = "2m", link_mbit = 250}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{advised = true}]
+link = [{upload_mbit = %[1]g, download_mbit = %[1]g, round_trip = "100ms"}, {nodes = "light", upload_mbit = 25, download_mbit = 50, inbound = false}]
+`, mbit))
+			r.handleEvent = func(n *node, event replica.Event) {
+				r.recordEvent(n, event)
+				if event.Kind == replica.EventOpen && event.Round == 6 && n.getStatus().Period <= 2*time.Minute {
+					t.Errorf("node %d reports the period %v in round 6", n.id, n.getStatus().Period)
+				}
+			}
+			report := r.run(t.Context())
+			var acceptedCounts []int
+			for _, round := range report.Rounds {
+				acceptedCounts = append(acceptedCounts, round.TimelyHonestAcceptedCount)
+			}
+			if t.Log(acceptedCounts); len(acceptedCounts) != 7 || slices.Min(acceptedCounts[4:]) < 15 {
+				t.Errorf("the rounds accept %v updates, expected at least 15 in each of rounds 5 to 7", acceptedCounts)
+			}
+			requireSafety(t, report)
+		})
+	}
+}
+
+func requireSafety(t *testing.T, report *history.Report) {
+	for _, violation := range report.Violations {
+		if violation.Promise != history.PromiseLiveness && violation.Promise != history.PromiseNone {
+			t.Error(violation)
+		}
+	}
+}
+
+// Fsyncs of 1 s are the floor of promise 4. Slower ones cost only time. See journal/bugs/bug-slow-fsync-delays-decision.md.
+func TestDecisionIsTimelyWithSlowFsyncsOnAllFullNodes(t *testing.T) {
+	for _, fsyncDelay := range []time.Duration{time.Second, 5 * time.Second} {
+		report := parseScenarioRun(t, fmt.Sprintf(`
+labs = 9
+full_nodes = 7
+rounds = 2
+genesis = {round_period = "2m"}
+model = {parameters = 100_000, trainer = "synthetic"}
+link = [{round_trip = "100ms"}]
+publish = [{median = "20s"}]
+host = [{nodes = "full", fsync_delay = %q}]
+`, fsyncDelay)).run(t.Context())
+		for _, violation := range report.Violations {
+			if fsyncDelay <= time.Second || violation.Promise != history.PromiseLiveness {
+				t.Errorf("fsync_delay %v: %v", fsyncDelay, violation)
+			}
+		}
+		if len(report.Rounds) != 2 || report.Rounds[1].TimelyHonestAcceptedCount != 9 {
+			t.Errorf("fsync_delay %v: the rounds are %+v, expected 2 with all 9 updates", fsyncDelay, report.Rounds)
+		}
+	}
+}
