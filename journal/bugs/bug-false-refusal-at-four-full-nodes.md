@@ -1,6 +1,6 @@
 # With four full nodes, one fault and one false refusal reject an update
 
-Status: open
+Status: specified
 
 **Found by** the simulator, once the history checker failed every lost update.
 
@@ -13,4 +13,4 @@ The workload is within the fault bound, which does not count an audit error. A c
 **Fix.** None is known short of an audit without errors. With two approvals against two refusals, the votes are those of a poisoned update that a faulty node approves and one honest audit misses.
 A threshold of 2 would accept that, and two disjoint pairs could each approve one of two near-identical updates.
 
-**Test.** `TestOneFalseRefusalAtFourFullNodesCostsNoUpdate` is expected to fail. `TestConfirmedUpdatesAreTimely` runs these two seeds without false refusals, and all others with them.
+**Test.** The [guarantees](../../docs/guarantees.md#what-is-not-promised) state the limit, and `TestOneFalseRefusalCostsAnUpdateOnlyAtFourFullNodes` checks it for 4 to 7 full nodes. `TestOneFaultOfFourFullNodesCostsNoUpdate` runs the two seeds without false refusals.

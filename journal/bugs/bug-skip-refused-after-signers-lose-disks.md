@@ -1,6 +1,6 @@
 # A skip is refused after the signers of a model lose their disks
 
-Status: open
+Status: specified
 
 **Found by** a model-run tester of the operator's tools.
 
@@ -19,4 +19,4 @@ A signer cannot revoke its signature, because a certificate verifies offline.
 **Workaround.** Nodes keep those signatures only in memory: after all four
 were stopped together and started, `model skip` resumed the round within 5 s (one run on real processes).
 
-**Test.** `TestSkipSucceedsAfterTheSignersLoseTheirDisks` is expected to fail. `TestEveryNodeNamesAnAttestedStripeThatNoPeerSupplies` covers the status.
+**Test.** The [guarantees](../../docs/guarantees.md#what-is-not-promised) state the limit, and `TestSkipSucceedsUnlessOverFSignersLoseTheirDisks` checks both sides of it. `TestEveryNodeNamesAnAttestedStripeThatNoPeerSupplies` covers the status.

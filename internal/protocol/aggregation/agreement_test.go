@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // addSkipMessage gives n a message of each of creators after delay.
@@ -273,21 +272,32 @@ func FuzzSkipAgreement(f *testing.F) {
 	})
 }
 
-// Nodes 1 and 2 sign the model, and then lose the only copies of the piece and the aggregate. Peers keep their notes.
-func TestSkipSucceedsAfterTheSignersLoseTheirDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, `round 1 is not certified.*MissingSkipCount:1`, func(t *testing.T) {
+// Some nodes sign the model, and then lose the only copies of the piece and the aggregate. Peers keep their notes.
+// See journal/bugs/bug-skip-refused-after-signers-lose-disks.md.
+func TestSkipSucceedsUnlessOverFSignersLoseTheirDisks(t *testing.T) {
+	for signerCount, isSkipped := range map[int]bool{1: true, 2: false} {
 		c := newClusterWithoutPiece(t, 4)
-		for _, n := range c.nodes[1:3] {
+		signers := c.nodes[1 : 1+signerCount]
+		for _, n := range signers {
 			n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 		}
 		c.RunFor(time.Minute)
-		for _, n := range c.nodes[1:3] {
+		for _, n := range signers {
 			n.restartInRound(0)
 			n.SetCompleteStripes(c.Now(), 1, 0)
 		}
 		for _, n := range c.nodes {
-			_ = n.runCommand((*Machine).Skip) // Nodes 1 and 2 refuse.
+			_ = n.runCommand((*Machine).Skip) // The signers refuse.
 		}
-		c.requireFinalized(1)
-	})
+		if isSkipped {
+			if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+				t.Errorf("with %d signers the round is not skipped", signerCount)
+			}
+			continue
+		}
+		c.RunFor(10 * time.Minute)
+		if c.requireStall(1); c.nodes[0].GetStatus().MissingSkipCount != 1 {
+			t.Errorf("with %d signers the status is %+v, expected one missing request", signerCount, c.nodes[0].GetStatus())
+		}
+	}
 }

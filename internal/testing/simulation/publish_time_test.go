@@ -15,7 +15,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -126,7 +126,7 @@ func checkPublishes(ctx context.Context, scenarioText string, counts *publishCou
 // noFalseRefusals turns off the simulated errors of the audit.
 const noFalseRefusals = "[[host]]\nfalse_refusal_rate = 0\n"
 
-// falseRefusalSeeds lose an update to a false refusal at 4 full nodes. TestOneFalseRefusalAtFourFullNodesCostsNoUpdate runs them unchanged.
+// falseRefusalSeeds lose an update to a false refusal at 4 full nodes. docs/guarantees.md states that limit.
 var falseRefusalSeeds = []uint64{4, 52}
 
 // The update of every connected lab that publishes as advised is accepted.
@@ -150,20 +150,31 @@ func TestAdvisedUpdatesAreAccepted(t *testing.T) {
 	}
 }
 
-// Seed 52 has a censor and seed 4 a silent node. See journal/bugs/bug-false-refusal-at-four-full-nodes.md.
-func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
+// Seed 52 has a censor and seed 4 a silent node. With a false refusal they exceed the bound of TestOneFalseRefusalCostsAnUpdateOnlyAtFourFullNodes.
+func TestOneFaultOfFourFullNodesCostsNoUpdate(t *testing.T) {
 	for _, seed := range falseRefusalSeeds {
-		checkSeed := func(t *testing.T, suffix string) {
-			if err := checkPublishes(t.Context(), drawPublishScenario(seed)+suffix, new(publishCounts), nil); err != nil {
-				t.Error(err)
+		if err := checkPublishes(t.Context(), drawPublishScenario(seed)+noFalseRefusals, new(publishCounts), nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The audit of node 0 refuses every update. See journal/bugs/bug-false-refusal-at-four-full-nodes.md.
+func TestOneFalseRefusalCostsAnUpdateOnlyAtFourFullNodes(t *testing.T) {
+	for _, fullNodeCount := range []int{4, 5, 6, 7} {
+		for _, kind := range []string{"", byzantine.Silent, scenario.AdversaryCensor} {
+			text := fmt.Sprintf("labs = 8\nfull_nodes = %d\nrounds = 1\n%s[[host]]\nnodes = '0'\nfalse_refusal_rate = 1\n", fullNodeCount, noFalseRefusals)
+			if kind != "" {
+				text += fmt.Sprintf("[[adversary]]\nkind = '%s'\nnodes = '2-%d'\nvictims = '7'\n", kind, 1+(fullNodeCount-1)/3)
+			}
+			report, err := simulateText(t.Context(), text, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if decision := report.Rounds[0].Decisions[7]; (decision.Reason == "rejected") != (fullNodeCount == 4 && kind != "") || decision.Reason == "missing" {
+				t.Errorf("with %d full nodes and the fault %q the decision is %+v", fullNodeCount, kind, decision)
 			}
 		}
-		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			const failurePattern = `4 of 4 rounds have finished: \[failure in round \d: \d+ of \d+ timely honest updates were accepted, ` +
-				`expected all; lost were those of labs \d+, the first as rejected\]\n`
-			knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkSeed(t, "") })
-		})
-		t.Run(fmt.Sprintf("seed %d without false refusals", seed), func(t *testing.T) { checkSeed(t, noFalseRefusals) })
 	}
 }
 
