@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -66,30 +65,42 @@ func TestRemovedNodesTellARemovedLabThatItsKeyIsRefused(t *testing.T) {
 
 // See journal/bugs/bug-readded-lab-refused-after-handover.md.
 func TestLabThatWasAddedAgainAfterAHandoverIsNotRefused(t *testing.T) {
-	isRefused := false
-	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
-		lab := removeLabAndReplaceFounders(w)
-		stateRecorder{Network: w}.proposeChange(w.Labs[5:8], genesis.Amendment{Add: []genesis.Member{{Name: "returning", PublicKey: lab.Key.Public()}}})
-		w.WaitUntil("participant 9 is added", func() bool { return w.Labs[5].GetConfig().IsActive(9) })
-		lab.Start()
-		time.Sleep(20 * time.Second)
-		status := NewServer(lab.Node, Tokens{}).buildStatus(w.Context)
-		if isRefused = status.KeyRefused; !strings.Contains(strings.Join(status.Alerts, " "), "bootstrap_file") {
-			t.Errorf("the alerts are %q, expected one that names bootstrap_file", status.Alerts)
-		}
-		lab.Stop()
-		lab.Start(func(options *node.Options) { options.Bootstrap = w.Labs[5].GetConfig() })
-		w.WaitUntil("the lab is current as participant 9", func() bool {
-			status := NewServer(lab.Node, Tokens{}).buildStatus(w.Context)
-			if status.KeyRefused || status.Membership == node.Removed {
-				t.Fatalf("with bootstrap_file, KeyRefused is %t and Membership is %s", status.KeyRefused, status.Membership)
-			}
-			return status.Current && *status.Participant == 9
+	for _, name := range []string{"founders run", "founders are down during the vote", "founders restart after the vote", "bootstrap_file"} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+				lab := removeLabAndReplaceFounders(w)
+				forEachFounder := func(action func(*nodetest.Lab)) {
+					for _, founder := range w.Labs[:4] {
+						action(founder)
+					}
+				}
+				start := func(founder *nodetest.Lab) { founder.Start() }
+				if name == "founders are down during the vote" || name == "bootstrap_file" {
+					forEachFounder((*nodetest.Lab).Stop)
+				}
+				stateRecorder{Network: w}.proposeChange(w.Labs[5:8], genesis.Amendment{Add: []genesis.Member{{Name: "returning", PublicKey: lab.Key.Public()}}})
+				w.WaitUntil("participant 9 is added", func() bool { return w.Labs[5].GetConfig().IsActive(9) })
+				var bootstrap *genesis.Config
+				switch name {
+				case "founders are down during the vote":
+					forEachFounder(start)
+					time.Sleep(20 * time.Second)
+				case "founders restart after the vote":
+					time.Sleep(20 * time.Second)
+					forEachFounder((*nodetest.Lab).Stop)
+					forEachFounder(start)
+				case "bootstrap_file":
+					bootstrap = w.Labs[5].GetConfig()
+				}
+				lab.Start(func(options *node.Options) { options.Bootstrap = bootstrap })
+				w.WaitUntil("the lab is current as participant 9", func() bool {
+					status := NewServer(lab.Node, Tokens{}).buildStatus(w.Context)
+					if status.KeyRefused || status.Membership == node.Removed {
+						t.Fatalf("KeyRefused is %t and Membership is %s", status.KeyRefused, status.Membership)
+					}
+					return status.Current && *status.Participant == 9
+				})
+			})
 		})
-	})
-	knownbug.ExpectFailure(t, "key_refused", func(t *testing.T) {
-		if isRefused {
-			t.Error("key_refused is true for a member")
-		}
-	})
+	}
 }

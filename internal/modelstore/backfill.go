@@ -141,7 +141,7 @@ func (s *Store) listMissingPins() (missing []fileID) {
 
 // listMissingHandoverFiles returns the checkpoints of listMissingFiles(round) up to the node's removal or demotion, or nil
 // if it was no full node before config. It may be their only source for later full nodes, because the nodes that were
-// removed before it refuse every key that was added after their removal.
+// removed before it may have shut down.
 func (s *Store) listMissingHandoverFiles(config *genesis.Config, round uint64) []fileID {
 	lastRound := catchup.FindLastRoundAsFullNode(config, s.options.Key, s.history.GetConfig)
 	if lastRound == 0 {

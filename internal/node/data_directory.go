@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node/laterrosters"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -27,6 +28,7 @@ import (
 //	recipe       the run's recipe (recipe.go)
 //	addresses    signed address records (package addressbook)
 //	proposals    pending changes and their approvals (package proposals)
+//	later_rosters  the transitions after the node's removal (package laterrosters)
 //	archive/     certificates, transitions and evidence, never pruned (package chain)
 //	wal/         the events and own headers of the last two rounds (package wal)
 //	payloads/    the pieces of the open round (package payload)
@@ -39,7 +41,7 @@ func IsDataDirectoryEntry(name string) bool {
 	return slices.Contains([]string{
 		measurementsFileName, timerFileName, "lock", signerfiles.RecordName, "sessions", receiptDirectory, headerDirectory, recipeFileName,
 		"addresses", "proposals", "archive", wal.Directory, payloadDirectory, "models", auditDirectory, "explanations", conflictFileName,
-		diskProbeFileName, "history.json", "decision_times",
+		diskProbeFileName, laterrosters.FileName, "history.json", "decision_times",
 	}, name)
 }
 

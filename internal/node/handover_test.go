@@ -2,17 +2,19 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -328,8 +330,21 @@ func TestRemovedFullNodesResumeTheirBackfillAfterARestart(t *testing.T) {
 	runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, true)
 }
 
-// runTwoHandovers replaces all full nodes twice, and requires that the last ones get a checkpoint of the founders. The
-// removed founders refuse the keys that the second vote adds, so only their successors can supply it.
+// startSuccessor starts a lab that a change of config will add. It cannot dial the nodes that config has removed.
+func startSuccessor(lab *nodetest.Lab, config *genesis.Config) {
+	lab.Start(func(options *node.Options) {
+		dial := options.Dial
+		options.Bootstrap, options.Dial = config, func(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error) {
+			if int(peer) < len(config.Members) && config.Members[peer].Removed {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return dial(ctx, peer, address)
+		}
+	})
+}
+
+// runTwoHandovers replaces all full nodes twice, and requires that the last ones get a checkpoint of the founders. They
+// cannot reach the founders, so only their successors can supply it.
 func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSuccessors bool) {
 	options := handoverOptions
 	options.Timeout = 6 * time.Hour
@@ -339,7 +354,7 @@ func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSu
 			for range 4 {
 				lab := w.AddLab()
 				amendment.Add = append(amendment.Add, describeLab(lab, true))
-				lab.Start(func(options *node.Options) { options.Bootstrap = approvers[0].GetConfig() })
+				startSuccessor(lab, approvers[0].GetConfig())
 			}
 			approveAmendment(w, amendment, approvers)
 			return w.Labs[len(w.Labs)-4:]
@@ -372,42 +387,39 @@ func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSu
 
 // See journal/bugs/bug-key-rotation-ends-backfill.md.
 func TestBackfillContinuesAfterAKeyRotation(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, "lacks checkpoint 16", func(t *testing.T) {
-		options := handoverOptions
-		options.Timeout = 6 * time.Hour
-		nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
-			w.StartAll()
-			founders := w.Labs[:4]
-			for round := uint64(1); round <= 20; round++ {
-				runMemberRound(w, round, founders)
+	options := handoverOptions
+	options.Timeout = 6 * time.Hour
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		founders := w.Labs[:4]
+		for round := uint64(1); round <= 20; round++ {
+			runMemberRound(w, round, founders)
+		}
+		expected := nodetest.Must(founders[0].ReadModel(16))
+		handover, rotation := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}, genesis.Amendment{}
+		for range 4 {
+			lab := w.AddLab()
+			handover.Add = append(handover.Add, describeLab(lab, true))
+			replacement := genesis.KeyReplacement{Participant: genesis.Participant(lab.Index), PublicKey: testnetwork.NewKey(100 + lab.Index).Public()}
+			rotation.ReplaceKey = append(rotation.ReplaceKey, replacement)
+			lab.Start(func(options *node.Options) { options.Bootstrap = founders[0].GetConfig() })
+		}
+		successors := w.Labs[4:]
+		approveAmendment(w, handover, founders)
+		runMemberRound(w, 21, founders)
+		runMemberRound(w, 22, successors)
+		approveAmendment(w, rotation, successors)
+		runMemberRound(w, 23, successors)
+		for _, lab := range successors {
+			restartWithRotatedKey(lab)
+		}
+		for range 3 { // Without the rotation, the first 5 minutes suffice.
+			time.Sleep(5 * time.Minute)
+			if actual, _ := successors[0].ReadModel(16); bytes.Equal(actual, expected) {
+				return
 			}
-			expected := nodetest.Must(founders[0].ReadModel(16))
-			handover, rotation := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}, genesis.Amendment{}
-			for range 4 {
-				lab := w.AddLab()
-				handover.Add = append(handover.Add, describeLab(lab, true))
-				replacement := genesis.KeyReplacement{Participant: genesis.Participant(lab.Index), PublicKey: testnetwork.NewKey(100 + lab.Index).Public()}
-				rotation.ReplaceKey = append(rotation.ReplaceKey, replacement)
-				lab.Start(func(options *node.Options) { options.Bootstrap = founders[0].GetConfig() })
-			}
-			successors := w.Labs[4:]
-			approveAmendment(w, handover, founders)
-			runMemberRound(w, 21, founders)
-			runMemberRound(w, 22, successors)
-			approveAmendment(w, rotation, successors)
-			runMemberRound(w, 23, successors)
-			for _, lab := range successors {
-				restartWithRotatedKey(lab)
-			}
-			for range 3 { // Without the rotation, the first 5 minutes suffice.
-				time.Sleep(5 * time.Minute)
-				if actual, _ := successors[0].ReadModel(16); bytes.Equal(actual, expected) {
-					return
-				}
-			}
-			t.Fatalf("lab %d lacks checkpoint 16 15 minutes after the key rotation", successors[0].Index)
-		})
+		}
+		t.Fatalf("lab %d lacks checkpoint 16 15 minutes after the key rotation", successors[0].Index)
 	})
 }
 
@@ -420,7 +432,7 @@ func TestRemovedFullNodesFetchAMissingRecipe(t *testing.T) {
 			for range 4 {
 				lab := w.AddLab()
 				amendment.Add = append(amendment.Add, describeLab(lab, true))
-				lab.Start(func(options *node.Options) { options.Bootstrap = approvers[0].GetConfig() })
+				startSuccessor(lab, approvers[0].GetConfig())
 			}
 			approveAmendment(w, amendment, approvers)
 			return w.Labs[len(w.Labs)-4:]

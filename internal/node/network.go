@@ -45,6 +45,7 @@ func (n *Node) openNetwork() (err error) {
 		return serveBlob(ctx, peer, request)
 	})
 	n.host.HandleCall(machine.ChannelExplain, n.serveExplanation)
+	n.receiveAnnouncements()
 	return nil
 }
 

@@ -67,6 +67,7 @@ func Start(options Options) (*Node, error) {
 	n.logger.Info("node started", "network_id", options.Genesis.NetworkID.Short(), "certified_round", n.chain.GetHead().CertifiedRound)
 	l.advance()
 	n.host.Start()
+	n.goroutines.Go(n.announceRosters)
 	go func() {
 		l.run()
 		n.closeError = l.close()

@@ -76,6 +76,9 @@ func (h *Host) findCaller(key signing.PublicKey) (*peer, error) {
 			return h.guests[id], nil
 		}
 	}
+	if guest := h.findAnnouncedGuest(key); guest != nil {
+		return guest, nil
+	}
 	return nil, fmt.Errorf("key %s is %w", key, ErrUnknownKey)
 }
 
@@ -99,5 +102,6 @@ func (h *Host) listCallees(id genesis.Participant, channel Channel) ([]*peer, er
 }
 
 func (h *Host) listPeersAndGuests() []*peer {
-	return slices.AppendSeq(slices.Collect(maps.Values(h.peers)), maps.Values(h.guests))
+	peers := slices.AppendSeq(slices.Collect(maps.Values(h.peers)), maps.Values(h.guests))
+	return slices.AppendSeq(peers, maps.Values(h.announcements.guests))
 }

@@ -80,7 +80,7 @@ func (h *Host) newConnection(raw net.Conn) *connection {
 }
 
 // canRefuseKey reports whether a TLS alert, which the caller takes as proof that the roster lacks key, is justified. Only
-// a member learns of later rosters, so any other node refuses only a key whose removal it has seen.
+// a member is certain to learn of later rosters, so any other node refuses only a key whose removal it has seen.
 func (h *Host) canRefuseKey(key signing.PublicKey) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -114,7 +114,7 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 	if expected != nil {
 		c.stream = tls.Client(c.socket, config)
 	} else {
-		config.GetConfigForClient = h.logVersionMismatch
+		config.GetConfigForClient = h.selectServerConfig
 		verifyCaller := config.VerifyConnection
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			err := verifyCaller(state)
@@ -129,6 +129,9 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 	defer cancel()
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		return explainHandshakeError(err)
+	}
+	if c.peer == nil {
+		return errAnnouncement
 	}
 	c.socket.attachCounters(&c.peer.counters)
 	c.ctx, c.cancel = context.WithCancelCause(c.peer.ctx)
@@ -242,6 +245,10 @@ func (h *Host) acceptConnection(ctx context.Context, raw net.Conn) error {
 		err = h.acceptSubflow(c.socket.Conn, c.token)
 	} else if err == nil {
 		err = h.authenticate(ctx, c, nil)
+	}
+	if errors.Is(err, errAnnouncement) {
+		defer c.socket.Close()
+		return h.serveAnnouncement(ctx, c)
 	}
 	if err != nil {
 		c.socket.Close()

@@ -42,6 +42,7 @@ type Host struct {
 	peers           map[genesis.Participant]*peer // Created on first contact.
 	handover        *genesis.Config
 	guests          map[genesis.Participant]*peer // See machine.FindGuest.
+	announcements   announcementState
 	links           map[genesis.Participant]*link
 	requested       [purposeCount][]*peer
 	groups          map[groupToken]*connection // The accepted connections that subflows may join.
