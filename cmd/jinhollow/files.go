@@ -11,9 +11,9 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/datadir"
 	"github.com/jinhollow/jinhollow/internal/durable"
 	"github.com/jinhollow/jinhollow/internal/input"
-	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 )
 
@@ -53,7 +53,7 @@ func checkOutputPath(path string) error {
 func checkOutsideNodeData(path string) error {
 	for entry := path; entry != filepath.Dir(entry); entry = filepath.Dir(entry) {
 		directory := filepath.Dir(entry)
-		if _, err := os.Lstat(filepath.Join(directory, signerfiles.RecordName)); err == nil && node.IsDataDirectoryEntry(filepath.Base(entry)) {
+		if _, err := os.Lstat(filepath.Join(directory, signerfiles.RecordName)); err == nil && datadir.IsEntry(filepath.Base(entry)) {
 			return inputErrorf("refusing to write %s, which belongs to the node with the data directory %s", path, directory)
 		}
 	}

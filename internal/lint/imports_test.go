@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"internal/testing", "internal/lint"},
 	{"internal/api", "internal/trainer", "internal/huggingface"},
 	{"internal/node"},
-	{"internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
+	{"internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore", "internal/datadir"},
 	{"internal/transport", "internal/audit", "internal/ledger"},
 	{"internal/store", "internal/model", "internal/safetensors"},
 	{"internal/protocol"},

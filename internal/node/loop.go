@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/datadir"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -36,6 +37,9 @@ func (l *loop) open() (err error) {
 		return errors.New("node options need Genesis, Key and FS")
 	}
 	if n.lock, err = n.options.FS.Lock(); err != nil {
+		return err
+	}
+	if err := datadir.Migrate(n.options.FS, n.options.Genesis.NetworkID); err != nil {
 		return err
 	}
 	// The signer's record says whether the directory belongs to this network at all.

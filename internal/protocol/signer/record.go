@@ -11,7 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// recordVersion 1 has no ModeStopped and no sessions.
 const recordVersion = 2
 
 // ErrMalformedRecord reports a Record that is not JSON of the expected form, or fails its checksum.
@@ -58,15 +57,15 @@ type Record struct {
 // storedRecord is the JSON form of a Record.
 type storedRecord struct {
 	Record
-	// Checksum is the hash of the file with zero as this value. Releases up to 0.4.0.dev0 wrote none.
-	Checksum *signing.Hash `json:"checksum,omitempty"`
+	// Checksum is the hash of the file with zero as this value.
+	Checksum signing.Hash `json:"checksum"`
 }
 
 // Encode returns r as JSON text.
 func (r Record) Encode() []byte {
 	r.Version = recordVersion
 	encodeWith := func(checksum signing.Hash) []byte {
-		data, err := json.MarshalIndent(storedRecord{r, &checksum}, "", "  ")
+		data, err := json.MarshalIndent(storedRecord{r, checksum}, "", "  ")
 		if err != nil {
 			panic(fmt.Sprintf("signer: encode %+v: %v", r, err))
 		}
@@ -81,14 +80,12 @@ func DecodeRecord(data []byte, networkID signing.Hash) (*Record, error) {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformedRecord, err)
 	}
-	if checksum := stored.Checksum; checksum != nil {
-		if signing.Sum(bytes.Replace(data, []byte(checksum.String()), []byte(signing.Hash{}.String()), 1)) != *checksum {
-			return nil, fmt.Errorf("%w: the contents do not have checksum %s", ErrMalformedRecord, checksum)
-		}
+	if checksum := stored.Checksum; signing.Sum(bytes.Replace(data, []byte(checksum.String()), []byte(signing.Hash{}.String()), 1)) != checksum {
+		return nil, fmt.Errorf("%w: the contents do not have checksum %s", ErrMalformedRecord, checksum)
 	}
 	record := &stored.Record
 	isKnownMode := slices.Contains([]Mode{ModeFirstStart, ModeStopped, ModeActive, ModeRecovering}, record.Mode)
-	if record.Version < 1 || record.Version > recordVersion || !isKnownMode {
+	if record.Version != recordVersion || !isKnownMode {
 		return nil, fmt.Errorf("this program does not support version %d with mode %.40q", record.Version, record.Mode)
 	}
 	if record.NetworkID != networkID {
