@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/signal"
 	"slices"
@@ -29,13 +28,23 @@ const (
 	exitKeyInUse   = 3 // Another process runs with the node's key, so a supervisor must not restart this one.
 )
 
-var commands = map[string]kong.Option{}
+var commands = map[string]func(group string) kong.Option{}
 
-// registerCommand adds a top-level command. command is a pointer to a kong struct that has subcommands or a
+// commandGroups divides the help into sections, and lists each one's commands in the order of their use.
+var commandGroups = []struct {
+	title string
+	names []string
+}{
+	{"Found or join a network", []string{"keygen", "measure-links", "genesis", "init"}},
+	{"Operate a node", []string{"node", "train", "status", "explain", "roster", "model", "ledger", "verify"}},
+	{"Test tools", []string{"localnet", "localnet-merge", "localnet-worker", "simulate", "attack-matrix", "matrix-server"}},
+}
+
+// registerCommand adds a top-level command that commandGroups lists. command is a pointer to a kong struct that has subcommands or a
 // method Run() error or Run(context.Context) error. The context is cancelled by SIGINT and SIGTERM.
 // tags are additional kong tags, such as `hidden:""`.
 func registerCommand(name, help string, command any, tags ...string) {
-	commands[name] = kong.DynamicCommand(name, help, "", command, tags...)
+	commands[name] = func(group string) kong.Option { return kong.DynamicCommand(name, help, group, command, tags...) }
 }
 
 // inputError selects exit code exitInputError, unless isSystemFailure holds. So does a request that the node refuses as malformed.
@@ -100,8 +109,10 @@ func runCommand(args []string) error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 	}
 	options = append(options, listIntegerMappers()...)
-	for _, name := range slices.Sorted(maps.Keys(commands)) {
-		options = append(options, commands[name])
+	for _, group := range commandGroups {
+		for _, name := range group.names {
+			options = append(options, commands[name](group.title))
+		}
 	}
 	var globalFlags struct {
 		Version kong.VersionFlag `help:"Print the version."`
