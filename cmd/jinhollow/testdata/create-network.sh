@@ -1,9 +1,12 @@
 #!/usr/bin/env bash
-# Usage: create-network.sh BINARY OUTPUT.tar.xz
+# Usage: create-network.sh BINARY OUTPUT.tar.xz [DELAY]
 #
-# Runs a network with the binary of release 0.2.0, 0.3.0 or 0.4.0.dev0, pauses it, and archives the node directories with
+# Runs a network with the binary of release 0.2.0, 0.3.0, 0.4.0.dev0 or 0.4.0, pauses it, and archives the node directories with
 # what the nodes reported. Labs 0 to 3 are founding full nodes. Lab 4 is banned, 5 is removed, 6 is a
 # light node and 7 an added full node. Lab 3 is killed before the pause. From 0.3.0 on it also rolls back to round 8.
+#
+# With DELAY it does not pause, but kills all nodes that many seconds after the deadline of a round with updates. Whether
+# that round is decided depends on the machine; the last line says so.
 set -euo pipefail
 binary=$(realpath "$1")
 output=$(realpath "$2")
@@ -40,7 +43,7 @@ download() {
 
 node_ids=()
 for lab in "${labs[@]}"; do
-  "$binary" node -c "$lab/node.toml" 2>/dev/null &
+  "$binary" node -c "$lab/node.toml" 2>>../nodes.log &
   node_ids[lab]=$!
 done
 for lab in "${labs[@]}"; do
@@ -61,8 +64,10 @@ kill -KILL "${node_ids[3]}"
 # The pause follows a trained round that has no checkpoint, so a start must apply stored aggregates.
 open_round=$(run_command 0 status --json | sed -n 's/.*"round": \([0-9]*\).*/\1/p' | head -n 1)
 download "/v1/models/$open_round?wait=60s" >/dev/null
-for lab in 0 1 2 7; do run_command "$lab" roster propose --set state=paused; done
-wait_until_matches 'state: paused' 0 roster show
+if [[ -z ${3-} ]]; then
+  for lab in 0 1 2 7; do run_command "$lab" roster propose --set state=paused; done
+  wait_until_matches 'state: paused' 0 roster show
+fi
 last_round=$(run_command 0 status --json | sed -n 's/.*"finalized_round": \([0-9]*\).*/\1/p')
 run_command 0 model export -o expected/last.safetensors
 run_command 0 model export --checkpoint -o expected/last.checkpoint
@@ -72,10 +77,17 @@ download /v1/rounds/2 >expected/round-2.json
 download "/v1/rounds/$last_round" >expected/round-last.json
 download "/v1/rounds/$last_round/origins/4" >expected/origin.json
 
-# Without a quorum the last round stalls after its deadline, so the WALs hold signed events.
-kill "${node_ids[7]}"
-sleep 5
-kill $(jobs -pr)
+if [[ -z ${3-} ]]; then
+  # Without a quorum the last round stalls after its deadline, so the WALs hold signed events.
+  kill "${node_ids[7]}"
+  sleep 5
+  kill $(jobs -pr)
+else
+  until [[ $(download /v1/status) == *'"phase":"deciding"'* ]]; do :; done
+  sleep "$3"
+  kill -KILL $(jobs -pr)
+fi
 wait
 tar --create --xz --owner=0 --group=0 --file "$output" .
-echo "the last certified round is $last_round"
+echo "the expected files are of round $last_round"
+grep 'round decided' ../nodes.log | tail -n 1
