@@ -1,4 +1,4 @@
-"""The independent checker, against documents that release 0.2.0 wrote."""
+"""The independent checker, against documents that earlier releases wrote."""
 
 import tarfile
 from pathlib import Path
@@ -9,25 +9,33 @@ from jinhollow_verify import InvalidDocumentError, parse_documents, parse_genesi
 from jinhollow_verify.ed25519 import verify_signature
 
 pytestmark = pytest.mark.quick
-STORED_NETWORK = Path(__file__).parents[2] / "cmd/jinhollow/testdata/network-0.2.0.tar.xz"
+TESTDATA = Path(__file__).parents[2] / "cmd/jinhollow/testdata"
 
 
-def read_stored_file(name: str) -> bytes:
-    with tarfile.open(STORED_NETWORK) as archive:
+def read_stored_file(name: str, release: str = "0.2.0") -> bytes:
+    with tarfile.open(TESTDATA / f"network-{release}.tar.xz") as archive:
         file = archive.extractfile(f"./{name}")
         assert file is not None
         return file.read()
 
 
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0.dev0", "0.4.0"])
 @pytest.mark.parametrize(
     ("name", "expected"),
-    [("evidence", "conflicting headers"), ("round-2", ", model "), ("round-last", "round 13"), ("origin", "banned")],
+    [
+        ("evidence", "conflicting headers"),
+        ("round-2", ", model "),
+        ("round-last", ", model "),
+        ("origin", "participant 4"),
+    ],
 )
-def test_documents_of_version_1_verify(name: str, expected: str) -> None:
-    genesis = parse_genesis(read_stored_file("genesis.toml"))
-    [document] = parse_documents(read_stored_file(f"expected/{name}.json"))
+def test_documents_of_earlier_versions_verify(release: str, name: str, expected: str) -> None:
+    genesis = parse_genesis(read_stored_file("genesis.toml", release))
+    [document] = parse_documents(read_stored_file(f"expected/{name}.json", release))
     assert expected in verify_document(genesis, document)
-    for addition in ({"next_seed": 64 * "1"}, {"format_version": 2}):
+    period_state = {"exponent": 0, "cooldown": 0}
+    other_version = document["format_version"] + 1
+    for addition in ({"next_seed": 64 * "1"}, {"next_period_state": period_state}, {"format_version": other_version}):
         with pytest.raises(InvalidDocumentError):
             verify_document(genesis, document | addition)
 
