@@ -44,6 +44,7 @@ func FuzzEvidence(f *testing.F) {
 	network := testnetwork.New(4, 4)
 	fuzzDecoder(f, certificate.ReadEvidence,
 		certificate.NewHeaderEvidence(signHeader(network, 1, 1, 1), signHeader(network, 1, 1, 2)),
+		certificate.NewHeaderEvidence(signHeader(network, 1, 1, 1), certificate.Header{Participant: 1, Round: 1, IsLegacy: true}),
 		certificate.NewEventEvidence(signEvent(network, 0, 1), signEvent(network, 0, 2)))
 }
 

@@ -1,6 +1,6 @@
 # An old upload is paid again after a vote on `update_bits`
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the operator's tools.
 
@@ -8,12 +8,12 @@ Status: open
 
 **Cause.** The fingerprint covers the quantized values. The lab's node quantizes the same file to other values at another width, and no other node ever sees the file.
 
-**Partial fix.** An upload has the same signs at every width. Each full node logs a digest of the signs of every accepted update's audit pieces, and refuses them at another width.
+**First, partial fix, since deleted.** An upload has the same signs at every width. Each full node logs a digest of the signs of every accepted update's audit pieces, and refuses them at another width.
 In the tester's case on real nodes, all five replays are now refused as `exact_replay`. Signs that were accepted twice, or of fewer than 32 blocks, do not identify an upload and are exempt.
 
 **Cost.** One more fsync per round, and 8 bytes of disk per accepted update. After a vote the earlier digests are in memory too.
 
-**What remains.**
+**What remained.**
 
 - The log begins with protocol version 4, because release 0.3.0 cannot read it. A lost disk or other audit stripes void a node's log.
 - A lab's repeat on the same base model is paid once per width. Its node cannot mark it as a repeat, and a refusal would stall a trainer with a fixed seed.
@@ -21,4 +21,7 @@ In the tester's case on real nodes, all five replays are now refused as `exact_r
 **Not adopted.** A fingerprint of the signs alone would need no log. But it would match none in the tables of versions 2 and 3, so all their updates could be paid again without any vote.
 It would also refuse honest updates whose signs recur. A fingerprint of the file could not be verified.
 
-**Tests.** `TestUploadIsRefusedAtAnotherWidth` and `TestUnappliedUploadIsApprovedAtAnotherWidth` fail without the fix. `TestUploadKeepsItsFingerprintAtAnotherWidth` is still expected to fail.
+**Fix.** From protocol version 5 on, no amendment changes `update_bits`, so an upload has one fingerprint. A run that needs another width founds a new network from a checkpoint.
+In a network that changed its width under an earlier version, an upload from before that vote can be paid once more.
+
+**Test.** `TestUpdateBitsAreFixedFromVersion5`.
