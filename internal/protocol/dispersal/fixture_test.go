@@ -41,7 +41,6 @@ type fakeConsensus struct {
 	// refusers refuse every update, and endorse none.
 	refusers    []genesis.Creator
 	cutCreators []genesis.Creator
-	hasForks    bool
 	graceEnd    machine.Deadline
 	// The first silentCount creators send no event. The others always have just sent one.
 	silentCount       int
@@ -71,7 +70,6 @@ func (c *fakeConsensus) SetArriving(updates lattice.Bits)      { c.arriving = up
 func (c *fakeConsensus) SetAuditInputs(lattice.Bits)           {}
 func (c *fakeConsensus) SetAuditLatency(latency time.Duration) { c.auditLatency = latency }
 func (c *fakeConsensus) GetLag() time.Duration                 { return c.lag }
-func (c *fakeConsensus) HasForks() bool                        { return c.hasForks }
 func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool)    { return c.graceEnd.Get() }
 func (c *fakeConsensus) GetClosingProof() []byte               { return []byte(validProof) }
 func (c *fakeConsensus) GetEnoughEndorsed(stripe int) lattice.Bits {

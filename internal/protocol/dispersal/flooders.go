@@ -2,64 +2,26 @@ package dispersal
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-const (
-	// minFloodCost uses up a peer's burst, and delays all its control messages by a further second.
-	minFloodCost = 2 * resource.MaxCostPerSecond
-	// maxFloodCost lets a peer remain a flooder for two rounds. On a slow link a flood takes most of a round to reach minFloodCost.
-	maxFloodCost = 4 * minFloodCost
-	// maxFlooderCount is half of the base neighbours for gossip.
-	maxFlooderCount = 6
-)
-
-// floodCosts holds what the redundant gossip of each full node has cost. The driver reads from such a peer slowly, so that its
+// SetFlooders takes the full nodes whose gossip is or was a flood. The driver reads from such a peer slowly, so that its
 // announcements and endorsements arrive seconds late. The node neither relies on it as a holder nor waits for its update.
-type floodCosts map[genesis.Participant]int
-
-func (c floodCosts) countFlooders() (count int) {
-	for _, cost := range c {
-		if cost >= minFloodCost {
-			count++
+func (r *Round) SetFlooders(now time.Duration, flooders []genesis.Participant) {
+	for _, id := range flooders {
+		if p := r.findPeer(id); p != nil && !r.isFlooder(id) {
+			r.downloads.cancelRequests(p)
 		}
 	}
-	return count
+	r.flooders = flooders
+	r.markFlooders()
+	r.scheduleStep(now)
 }
 
-// decayFloodCosts runs at the end of the round.
-func (r *Round) decayFloodCosts() {
-	costs := r.machine.floodCosts
-	for id := range costs {
-		if costs[id] /= 2; costs[id] < minFloodCost || !r.isFull() || r.Consensus.HasForks() {
-			delete(costs, id)
-		}
-	}
-}
-
-// AddFloodCost takes a machine.Charge for the redundant gossip of a full node.
-func (r *Round) AddFloodCost(now time.Duration, id genesis.Participant, cost int) {
-	wasFlooder := r.isFlooder(id)
-	r.machine.floodCosts[id] = min(r.machine.floodCosts[id]+cost, maxFloodCost)
-	if p := r.findPeer(id); p != nil && !wasFlooder && r.isFlooder(id) {
-		r.downloads.cancelRequests(p)
-		r.markFlooders()
-		r.scheduleStep(now)
-	}
-}
-
-// isFlooder is false for every peer if too many flood. The cause is then this node, which requests duplicates under overload.
-// It is also false after a fork, because forkers can make a correct neighbour relay events that this node discards.
-func (r *roundState) isFlooder(id genesis.Participant) bool {
-	costs := r.machine.floodCosts
-	if costs[id] < minFloodCost || !r.isFull() {
-		return false
-	}
-	return costs.countFlooders() <= min(r.Config.FaultBound(), maxFlooderCount) && !r.Consensus.HasForks()
-}
+func (r *roundState) isFlooder(id genesis.Participant) bool { return slices.Contains(r.flooders, id) }
 
 // markFlooders makes them the last choice as sources and as receivers of first copies.
 func (r *Round) markFlooders() {

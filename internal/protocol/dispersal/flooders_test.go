@@ -3,21 +3,15 @@ package dispersal
 import (
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
-func TestUpdateOfAFlooderIsRefusedAtOnceUnlessItMayBeCorrect(t *testing.T) {
-	for _, test := range []struct {
-		flooderCount, cost            int
-		hasForks, isStored, isRefused bool
-	}{
-		{flooderCount: 1, cost: minFloodCost, isRefused: true}, {flooderCount: 1, cost: minFloodCost - 1},
-		{flooderCount: 5, cost: minFloodCost, isRefused: true}, {flooderCount: 6, cost: minFloodCost},
-		{flooderCount: 1, cost: minFloodCost, hasForks: true}, {flooderCount: 1, cost: minFloodCost, isStored: true},
-	} {
+func TestUpdateOfAFlooderIsRefusedAtOnceUnlessItIsStored(t *testing.T) {
+	for _, test := range []struct{ isFlooder, isStored, isRefused bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
 		f := newFixture(t, true, 1000)
-		f.dag.hasForks = test.hasForks
-		for position := range test.flooderCount {
-			f.AddFloodCost(f.now, f.getPeerAt(position), test.cost)
+		if test.isFlooder {
+			f.SetFlooders(f.now, []genesis.Participant{f.getPeerAt(0)})
 		}
 		if f.closeRound(f.getPeerAt(0)); test.isStored {
 			f.storeChunks(primaryChunks, f.getPeerAt(0))
@@ -36,7 +30,7 @@ func TestFlooderIsReplacedAsASourceAndAsAHolder(t *testing.T) {
 	f.announce(flooder, allChunks, lightLab)
 	f.announce(other, primaryChunks, lightLab+1)
 	f.advance(100*millisecond, other)
-	f.AddFloodCost(f.now, flooder, minFloodCost)
+	f.SetFlooders(f.now, []genesis.Participant{flooder})
 	f.announce(other, allChunks, lightLab)
 	f.advance(400*millisecond, other)
 	if stored := f.entries[lightLab].stored; stored&primaryChunks != primaryChunks || stored == primaryChunks {
@@ -44,10 +38,10 @@ func TestFlooderIsReplacedAsASourceAndAsAHolder(t *testing.T) {
 	}
 }
 
-func TestFlooderIsDisconnectedAtEachDecisionAndForgottenAfterTwoRounds(t *testing.T) {
+func TestFlooderIsDisconnectedAtTheDecision(t *testing.T) {
 	f, peer := newHolder(t)
-	f.AddFloodCost(f.now, peer, 100*minFloodCost)
-	for round, expectedCount := range []int{1, 1, 1, 0} {
+	f.SetFlooders(f.now, []genesis.Participant{peer})
+	for round, expectedCount := range []int{1, 0} {
 		f.MarkDecided()
 		f.MarkDecided()
 		if count := len(f.machine.Ready().Disconnects); count != expectedCount {

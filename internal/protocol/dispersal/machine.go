@@ -103,12 +103,11 @@ type Machine struct {
 	roundTrips map[genesis.Participant]time.Duration
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
-	floodCosts   floodCosts
 }
 
 // New returns a Machine without neighbours. random decides the order in which it tries further ones.
 func New(random *rand.Rand) *Machine {
-	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}, floodCosts: floodCosts{}}
+	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}}
 }
 
 // SetConfig chooses the neighbours, from which the node downloads models, until it opens a round.
@@ -137,7 +136,6 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 func (m *Machine) CloseRound() {
 	if m.round != nil {
 		m.round.publisher.avoidSlowReceivers()
-		m.round.decayFloodCosts()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}
 }

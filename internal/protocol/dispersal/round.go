@@ -37,7 +37,6 @@ type Consensus interface {
 	GetEnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator genesis.Creator) int
 	HasCut(creator genesis.Creator) bool
-	HasForks() bool
 	GetLag() time.Duration
 	GetActiveTime(creator genesis.Creator) time.Duration
 	GetGraceEnd() (at time.Duration, isClosed bool)
@@ -151,6 +150,8 @@ type roundState struct {
 	lastStep time.Duration
 
 	isDecided bool
+	// flooders is the last argument of SetFlooders.
+	flooders []genesis.Participant
 }
 
 func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {

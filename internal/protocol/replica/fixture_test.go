@@ -273,8 +273,8 @@ func (t loggedTransfer) AddProgressNote(_ time.Duration, creator genesis.Partici
 	t.f.addLine("transfer.AddProgressNote %d %v", creator, body)
 }
 
-func (t loggedTransfer) AddFloodCost(_ time.Duration, peer genesis.Participant, cost int) {
-	t.f.addLine("transfer.AddFloodCost %d %d", peer, cost)
+func (t loggedTransfer) SetFlooders(_ time.Duration, flooders []genesis.Participant) {
+	t.f.addLine("transfer.SetFlooders %v", flooders)
 }
 
 func (t loggedTransfer) AddRefusal(_ time.Duration, participant genesis.Participant) {

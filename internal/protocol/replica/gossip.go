@@ -30,10 +30,9 @@ func (r *Replica) startGossip(records [][]byte) error {
 		return err
 	}
 	round.gossip.Tick(r.now)
+	round.suspended = r.roster.offenders.ListSuspended(round.Round)
 	for _, neighbor := range r.links.neighbors {
-		if neighbor.purpose == machine.PurposeGossip {
-			round.gossip.AddPeer(r.now, neighbor.id)
-		}
+		r.addGossipPeer(neighbor)
 	}
 	return nil
 }
@@ -89,9 +88,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 			r.updateTransfer(func(transfer transfer) { transfer.AddRefusal(r.now, evidence.Participant) })
 		}
 	}
-	for _, charge := range ready.Charges {
-		r.updateTransfer(func(transfer transfer) { transfer.AddFloodCost(r.now, charge.Peer, charge.Cost) })
-	}
+	r.recordOffences(&ready.Output)
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
 		r.updateTransfer(func(transfer transfer) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -93,8 +94,14 @@ func (r *Replica) routeMessage(input Input) error {
 	switch input.Channel {
 	case machine.ChannelGossip:
 		number, _ := gossip.PeekRound(input.data)
-		if round := r.findGossipRound(number); round != nil {
-			return round.gossip.Receive(r.now, input.Peer, input.data)
+		if round := r.findGossipRound(number); round != nil && slices.Contains(round.suspended, input.Peer) {
+			r.ready.Charges = append(r.ready.Charges, gossip.NewIgnoredMessageCharge(input.Peer, input.data))
+		} else if round != nil {
+			err := round.gossip.Receive(r.now, input.Peer, input.data)
+			if err != nil {
+				r.roster.offenders.MarkInvalid(input.Peer)
+			}
+			return err
 		}
 	case machine.ChannelNode:
 		r.followChain()

@@ -61,9 +61,7 @@ func (r *Replica) HandleNeighbor(now time.Duration, peer genesis.Participant, pu
 
 func (r *Replica) addNeighbor(added *neighbor) {
 	r.links.neighbors = append(r.links.neighbors, added)
-	if round := r.round; round != nil && round.gossip != nil && added.purpose == machine.PurposeGossip {
-		round.gossip.AddPeer(r.now, added.id)
-	}
+	r.addGossipPeer(added)
 	r.catchUp.AddPeer(r.now, added.id, added.purpose)
 	r.signer.AddPeer(r.now, added.id)
 	r.relay.AddPeer(added.id)

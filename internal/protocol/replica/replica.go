@@ -161,6 +161,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
 		r.retryMeasurements()
+		r.releaseSuspendedPeers()
 		r.maintainMesh()
 		if now >= r.nextTimerSave {
 			r.saveTimer()

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -80,8 +81,8 @@ func TestProgressNotesTravelBothWays(t *testing.T) {
 
 func TestCostOfRedundantGossipReachesTheTransfer(t *testing.T) {
 	f := newFixture(t)
-	f.gossipOutput.Charges = []machine.Charge{{Peer: 2, Cost: 9}}
-	f.expect("transfer.AddFloodCost 2 9")
+	f.gossipOutput.Charges = []machine.Charge{{Peer: 2, Cost: resource.MinFloodCost}}
+	f.expect("transfer.SetFlooders [2]")
 }
 
 func TestOwnRefusalReachesTheTransfer(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // roster is the configuration that the node's links and role follow. During a handover it can precede the chain's.
@@ -16,7 +17,8 @@ type roster struct {
 	// handover is the last Ready.HandoverConfig, and pending the config that the decision of the open round gives, or nil.
 	handover, pending *genesis.Config
 	// mesh is nil unless the node is a full node.
-	mesh *gossip.Mesh
+	mesh      *gossip.Mesh
+	offenders *resource.Offenders
 }
 
 func (r *Replica) updateRoster() {
@@ -69,6 +71,7 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 		role.Self = r.roster.Self
 	}
 	r.roster.Role, r.roster.mesh, r.nextMaintenance = role, nil, r.now
+	r.roster.offenders = resource.NewOffenders(config)
 	r.logger.Info("role", "first_round", config.FirstRound, "member", role.IsMember, "participant", role.Self, "full", role.IsFull)
 
 	if role.IsFull {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
@@ -64,6 +65,8 @@ type round struct {
 	// The other fields are those of a full node. consensus is that of gossip.
 	gossip    gossip.Protocol
 	consensus *consensus.Round
+	// suspended holds the peers without gossip, and flooders the last argument of transfer.SetFlooders.
+	suspended, flooders []genesis.Participant
 	// closingProof holds the NoteClosed of the first f+1 creators.
 	closingProof gossip.ClosingProof
 	// onlineCount full nodes have announced that they sign round 1.
@@ -195,6 +198,9 @@ func (r *Replica) finishRound() {
 	// The chunks may be the only copy until this node's aggregate is durable.
 	if decision, err := r.storage.GetDecision(round.Round); err == nil && r.getFinalizedRound() >= round.Round {
 		table = decision.Table
+	}
+	if round.gossip != nil {
+		r.suspendOffenders()
 	}
 	r.closeRound(table)
 	if round.gossip == nil {

@@ -31,7 +31,7 @@ type transfer interface {
 	GetPublishLead() time.Duration
 	SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations dispersal.Attestations)
 	AddProgressNote(now time.Duration, creator genesis.Participant, body []byte)
-	AddFloodCost(now time.Duration, peer genesis.Participant, cost int)
+	SetFlooders(now time.Duration, flooders []genesis.Participant)
 	HasSlowUplink() bool
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)

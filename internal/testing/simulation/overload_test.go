@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
 // With links of 3.2 Mbit/s a round's transfer takes longer than the period (journal/bugs/bug-transfer-exceeds-period.md).
@@ -76,5 +79,63 @@ host = [{nodes = "full", fsync_delay = %q}]
 		if len(report.Rounds) != 2 || report.Rounds[1].TimelyHonestAcceptedCount != 9 {
 			t.Errorf("fsync_delay %v: the rounds are %+v, expected 2 with all 9 updates", fsyncDelay, report.Rounds)
 		}
+	}
+}
+
+// Each attacker floods, or sends invalid gossip, in every round.
+func TestOffendersAreSuspendedInLaterRounds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a flood for 7 rounds")
+	}
+	for _, kind := range []string{"repeat_messages", "frame"} {
+		s, err := scenario.Parse([]byte(fmt.Sprintf(`
+labs = 9
+full_nodes = 7
+rounds = 7
+genesis = {round_period = "20s"}
+model = {parameters = 100_000, trainer = "synthetic"}
+link = [{round_trip = "100ms"}]
+publish = [{advised = true}]
+adversary = [{kind = %q, nodes = "5-6"}]
+`, kind)), scenario.Overrides{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var trace strings.Builder
+		report, err := RunScenario(t.Context(), s, &trace)
+		if err != nil || len(report.Violations) > 0 {
+			t.Fatalf("%s: the error is %v, and the violations are %v", kind, err, report.Violations)
+		}
+		// A framer need not send this node anything invalid in a given round.
+		for _, peer := range []string{"5", "6"} {
+			matches := regexp.MustCompile(`gossip suspended.* node=0 round=(\d) peers=.*`+peer).FindAllStringSubmatch(trace.String(), -1)
+			if len(matches) != 2 || matches[1][1][0]-matches[0][1][0] != 5 {
+				t.Errorf("%s: node 0 logs %q for peer %s, expected two suspensions, 5 rounds apart", kind, matches, peer)
+			}
+		}
+	}
+}
+
+// Node 3 floods only in round 1. Without it, the network has no quorum in round 3.
+func TestSuspendedPeerIsReleasedWhenTheRoundLacksAQuorum(t *testing.T) {
+	r := parseScenarioRun(t, `
+labs = 4
+full_nodes = 4
+rounds = 4
+genesis = {round_period = "2m"}
+model = {parameters = 100_000, trainer = "synthetic"}
+link = [{round_trip = "100ms"}]
+publish = [{median = "20s"}]
+adversary = [{kind = "repeat_messages", nodes = "3", rounds = "1"}]
+fault = [{kind = "kill", nodes = "0", round = 3, offset = "5s", duration = "10m"}]
+`)
+	// The deadline of round 3 is at 4m21s.
+	r.handleEvent = func(n *node, event replica.Event) {
+		if r.recordEvent(n, event); event.Kind == replica.EventDecision && event.Round == 3 && n.id != 0 && n.Now() > 4*time.Minute+40*time.Second {
+			t.Errorf("node %d decides round 3 at %v, expected within 20 s of its deadline", n.id, n.Now())
+		}
+	}
+	if report := r.run(t.Context()); len(report.Rounds) != 4 || len(report.Violations) > 0 {
+		t.Errorf("%d of 4 rounds have finished, with the violations %v", len(report.Rounds), report.Violations)
 	}
 }

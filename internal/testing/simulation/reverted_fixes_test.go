@@ -45,13 +45,13 @@ var revertedFixes = []struct {
 	}},
 	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | t.findMalformed(index)", ""}}},
 	{"a restart begins a new timer", "deadline|fairness", "0", "'stop'", [][3]string{
-		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.needsSamples {"},
+		{"roundclock/clock.go", "; len(c.sorted) > faultBound {\n\t\tc.deadline", "; len(c.sorted) > faultBound && c.basis != Estimated {\n\t\tc.deadline"},
 		{"replica/timer.go", "\tr.resumeTimer()\n", ""},
 	}},
 	{"a node that sees a closing late keeps a late deadline", "fairness", "0", "'(pause|partition)'", [][3]string{
-		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
-		{"catchup/clock.go", "c.needsSamples || m.freshness.wasInterrupted && m.round.number > 1", "c.needsSamples || needsSamples"},
-		{"replica/timer.go", "c.mayBeLate && !c.isQueryOptional", "false"},
+		{"roundclock/clock.go", "; len(c.sorted) > faultBound {\n\t\tc.deadline", "; len(c.sorted) > faultBound && (c.basis == Estimated || !c.deadline.IsSet()) {\n\t\tc.deadline"},
+		{"roundclock/clock.go", "c.continuity != continuous && c.round.Number > 1", "basis == Estimated && c.round.Config.AcceptsUpdates()"},
+		{"roundclock/closing.go", "MinTrainingTime()), c.basis", "MinTrainingTime()), Observed"},
 	}},
 	{"the first advice assumes the declared links", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
 		{"dispersal/advice.go", "unmeasuredLinkShare = 1.0 / 6", "unmeasuredLinkShare = 1.0"},

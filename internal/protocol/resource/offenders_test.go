@@ -1,0 +1,62 @@
+package resource
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+// Of 16 full nodes, 5 may be faulty.
+func newTestOffenders() *Offenders { return NewOffenders(testnetwork.New(16, 16).Config) }
+
+func TestFlooderIsSuspendedUnlessItMayBeCorrect(t *testing.T) {
+	for _, test := range []struct {
+		flooderCount, cost, expectedCount int
+		hasForks, isInvalid               bool
+	}{
+		{flooderCount: 1, cost: MinFloodCost, expectedCount: 1}, {flooderCount: 1, cost: MinFloodCost - 1},
+		{flooderCount: 5, cost: MinFloodCost, expectedCount: 5}, {flooderCount: 6, cost: MinFloodCost},
+		{flooderCount: 1, cost: MinFloodCost, hasForks: true}, {flooderCount: 1, hasForks: true, isInvalid: true, expectedCount: 1},
+	} {
+		o := newTestOffenders()
+		for peer := range genesis.Participant(test.flooderCount) {
+			if o.AddCost(peer, test.cost); test.isInvalid {
+				o.MarkInvalid(peer)
+			}
+		}
+		current := o.ListCurrent(test.hasForks)
+		if o.EndRound(1, test.hasForks); len(current) != test.expectedCount || !slices.Equal(o.ListSuspended(2), current) || o.ListCurrent(false) != nil {
+			t.Errorf("%+v: the offenders are %v, and %v are suspended", test, current, o.ListSuspended(2))
+		}
+	}
+}
+
+func TestLastingFloodIsReadInEverFewerRounds(t *testing.T) {
+	o := newTestOffenders()
+	var rounds []uint64
+	for round := uint64(1); round <= 1100; round++ {
+		if len(o.ListSuspended(round)) == 0 {
+			rounds = append(rounds, round)
+		}
+		o.AddCost(3, MinFloodCost)
+		o.EndRound(round, false)
+	}
+	if expected := []uint64{1, 6, 39, 296, 1017}; !slices.Equal(rounds, expected) {
+		t.Errorf("the flooder is not suspended in rounds %v, expected %v", rounds, expected)
+	}
+}
+
+func TestEarliestOffenderIsReleasedBeyondTheFaultBound(t *testing.T) {
+	o := newTestOffenders()
+	o.MarkInvalid(0)
+	o.EndRound(1, false)
+	expected := []genesis.Participant{1, 2, 3, 4, 5}
+	for _, peer := range expected {
+		o.MarkInvalid(peer)
+	}
+	if o.EndRound(2, false); !slices.Equal(o.ListSuspended(3), expected) {
+		t.Errorf("%v are suspended, expected %v", o.ListSuspended(3), expected)
+	}
+}
