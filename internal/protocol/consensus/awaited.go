@@ -42,11 +42,6 @@ func (r *Round) ListAwaitedNodes() (awaited []genesis.Participant) {
 // HasCut reports whether the node follows creator's cut.
 func (r *Round) HasCut(creator genesis.Creator) bool { return r.followed[creator].GetLayerCount() > 0 }
 
-// GetActiveTime returns when creator's deadline event, newest verdicts or end of a grace step were admitted, or 0.
-func (r *Round) GetActiveTime(creator genesis.Creator) time.Duration {
-	return r.schedule.activeAt[creator]
-}
-
 // GetLag returns the lag of Load.
 func (r *Round) GetLag() time.Duration { return r.Load.GetLag(r.now) }
 

@@ -89,75 +89,44 @@ func TestHeaderAfterTheClosingIsNeverTimely(t *testing.T) {
 	}
 }
 
-// Nodes 0 to 2 approve lab 6's update, and nodes 3 and 4 refuse it.
-func TestCutStopsWaitingForAnUpdateThatCannotBeApproved(t *testing.T) {
-	for _, cause := range []string{"half refuse", "third refusal and a silent node", "silent nodes"} {
+// Nodes 0 to 2 approve lab 6's update, and the others refuse it.
+func TestCutWaitsUntilHalfOfTheAuditsRefuseAnUpdateOrItIsAbandoned(t *testing.T) {
+	for _, reason := range []byte{ReasonUnavailable, ReasonMalformed + 1} {
 		c := newCluster(t, 7, 7, nil)
 		c.judge = func(node *testNode, header certificate.Header) {
 			if header.Participant != 6 || node.self < 3 {
 				node.accept(c.Now(), header, 1)
-			} else if node.self < 5 {
-				node.Refuse(c.Now(), header, nil)
+			} else if node.self < 6 {
+				node.Refuse(c.Now(), header, []byte{reason})
 			}
 		}
 		c.publish(7)
-		c.runUntil(3 * time.Second)
-		if cause != "silent nodes" {
-			c.nodes[5].Refuse(c.Now(), c.newHeader(6, ""), nil)
-		}
-		if cause == "half refuse" {
-			c.nodes[6].Refuse(c.Now(), c.newHeader(6, ""), nil)
-		} else {
-			c.runUntil(timing.Defaults.SilenceTimeout + 3*testStep)
-		}
+		c.runUntil(10 * time.Second)
 		c.checkPhase(PhaseGrace)
+		if c.nodes[6].Refuse(c.Now(), c.newHeader(6, ""), []byte{reason}); reason == ReasonUnavailable {
+			c.runUntil(20 * time.Second)
+			c.checkPhase(PhaseGrace)
+			for _, node := range c.nodes {
+				node.Abandon(c.Now(), 6)
+			}
+		}
 		checkKinds(t, c.runToDecision(12*testStep).Table, "aaaaaar")
 	}
 }
 
-// Nodes 0 to 2 approve lab 6's update, and nodes 3 and 4 refuse it. Nodes 5 and 6 never judge it, but emit two events a second.
-func TestEventsWithoutVerdictsDoNotProlongTheWaitForAnApproval(t *testing.T) {
+func TestUpdateThatAllRefuseAsUnavailableCanStillBeAccepted(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
 	c.judge = func(node *testNode, header certificate.Header) {
-		if header.Participant != 6 || node.self < 3 {
-			node.accept(c.Now(), header, 1)
-		} else if node.self < 5 {
-			node.Refuse(c.Now(), header, nil)
-		}
+		node.Refuse(c.Now(), header, []byte{ReasonUnavailable})
 	}
 	c.publish(7)
-	for c.runUntil(time.Second); c.Now() < timing.Defaults.SilenceTimeout+4*time.Second; c.runUntil(c.Now() + time.Second/2) {
-		for _, faulty := range c.nodes[5:] {
-			faulty.emit(dag.Draft{Creator: faulty.self, SelfParent: faulty.getOwnTip()})
+	c.runUntil(5 * time.Second)
+	for _, node := range c.nodes {
+		for lab := range 7 {
+			node.accept(c.Now(), c.newHeader(lab, ""), node.layout.GetStripes())
 		}
 	}
-	checkKinds(t, c.runToDecision(testStep, c.nodes[:5]...).Table, "aaaaaar")
-}
-
-// Nodes 4 and 5 refuse lab 6's update, and only nodes 0 and 1 endorse it. The cut waits if all other nodes approve it.
-func TestCutStopsWaitingForSilentEndorsersOfAPartlyApprovedUpdate(t *testing.T) {
-	for _, isPartlyApproved := range []bool{false, true} {
-		c := newCluster(t, 7, 7, nil)
-		c.judge = func(node *testNode, header certificate.Header) {
-			switch {
-			case header.Participant != 6 || node.self < 2:
-				node.accept(c.Now(), header, node.layout.GetStripes())
-			case node.self == 4 || node.self == 5:
-				node.Refuse(c.Now(), header, nil)
-			case node.self < 4 || !isPartlyApproved:
-				node.Approve(c.Now(), header)
-			}
-		}
-		c.publish(7)
-		c.runUntil(timing.Defaults.SilenceTimeout)
-		c.checkPhase(PhaseGrace)
-		if isPartlyApproved {
-			checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaaaar")
-		} else {
-			c.runUntil(c.Now() + 5*time.Second)
-			c.checkPhase(PhaseGrace)
-		}
-	}
+	checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaaaaa")
 }
 
 func TestFaultyNodesAndOneHonestOneCannotDisputeMostUpdates(t *testing.T) {

@@ -27,7 +27,7 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 	// minEnd is the result of extendGraceOnOverload, which last raised it at extendedAt.
 	minEnd, extendedAt time.Duration
-	// auditInputs and auditLatency are the arguments of SetAuditInputs and SetAuditLatency.
+	// auditInputs and auditLatency are the arguments of SetAuditLoad.
 	auditInputs  lattice.Bits
 	auditLatency time.Duration
 }
@@ -65,7 +65,6 @@ func (g *gracePeriod) countGraceSteps(event *dag.Event, body *dag.Body) {
 	for *ended < target {
 		*ended++
 		g.endedCounts[*ended]++
-		g.schedule.activeAt[event.Creator] = g.now
 	}
 }
 
@@ -126,14 +125,13 @@ func (r *Round) extendGraceOnOverload() {
 	}
 }
 
-// SetAuditInputs takes the updates whose audit stripes the node has submitted to its audit.
-func (r *Round) SetAuditInputs(updates lattice.Bits) {
+// SetAuditLoad takes the updates whose audit stripes the node has submitted to its audit, and the longest time that the
+// audit has needed for a piece in this round.
+func (r *Round) SetAuditLoad(inputs lattice.Bits, latency time.Duration) {
 	clear(r.grace.auditInputs)
-	r.grace.auditInputs.AddAll(updates)
+	r.grace.auditInputs.AddAll(inputs)
+	r.grace.auditLatency = latency
 }
-
-// SetAuditLatency takes the longest time that the node's audit has needed for a piece in this round.
-func (r *Round) SetAuditLatency(latency time.Duration) { r.grace.auditLatency = latency }
 
 // auditLatencyFactor times the own audit's latency covers the audits of substitutes, which start only after those of the holders.
 const auditLatencyFactor = 3

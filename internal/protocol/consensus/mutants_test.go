@@ -8,9 +8,7 @@ import (
 
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
-		{"any event ends a silence", "schedule.go", "if isDeadline || hasVerdicts {", "if true {"},
-		{"silence ends the wait for the approval of an arriving update", "unapprovable.go", "pending &= u.arriving.Word(index)", "pending = 0"},
-		{"silence ends the wait for the endorsement of an arriving update", "unapprovable.go", " || u.arriving.Has(slot)", ""},
+		{"refusals as unavailable resolve an update", "resolution.go", "t.auditRefusalCounts[index].AtLeast", "t.refusalCounts[index].AtLeast"},
 		{"progress does not shorten a stall", "schedule.go", "s.progressAt += min(s.getStallDuration(), s.timing.ProgressCredit())", ""},
 		{"overload counts as a stall", "schedule.go", "s.timing.StallLag+s.Load.GetLag(s.now)", "s.timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},

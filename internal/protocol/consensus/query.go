@@ -174,7 +174,7 @@ func (r *Round) isRejectedDuplicate(header certificate.Header) bool {
 func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Refuser)) {
 	for creator, event := range r.followed {
 		for refusal := range r.listRefusals(nil, event) {
-			// An empty reason only ends the wait for an unapprovable update.
+			// An empty reason, which protocol version 4 signed, explains nothing.
 			if len(refusal.Reason) > 0 {
 				visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
 			}

@@ -8,9 +8,13 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// ReasonMalformed is the first byte of the reason of a refusal that follows from the payload's bytes alone.
-// No honest audit gives it by mistake, and no honest holder endorses that piece.
-const ReasonMalformed = 2
+// The first bytes of the reasons of refusals that consensus tells apart.
+const (
+	// ReasonUnavailable says that the update has stalled at the creator.
+	ReasonUnavailable = 1
+	// ReasonMalformed follows from the payload's bytes alone. No honest audit gives it by mistake, and no honest holder endorses that piece.
+	ReasonMalformed = 2
+)
 
 // malformedRefusals holds the followed refusals with ReasonMalformed.
 type malformedRefusals struct {
@@ -43,9 +47,16 @@ func (r *roundState) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refus
 	}
 }
 
-func (t *verdictTally) countMalformedRefusals(previous, event *dag.Event) {
+func (t *verdictTally) countRefusalReasons(previous, event *dag.Event) {
+	counted := t.graph.Space.NewBits()
+	counted.AddAll(previous.GetRefused())
 	for refusal := range t.listRefusals(previous, event) {
 		slot, refused := lattice.Slot(refusal.Participant), &t.malformedByCreator[event.Creator]
+		// An event can repeat a refusal of its chain.
+		if !counted.Has(slot) && (len(refusal.Reason) == 0 || refusal.Reason[0] != ReasonUnavailable) {
+			counted.Add(slot)
+			t.auditRefusalCounts[slot/64].Add(1 << (slot % 64))
+		}
 		if len(refusal.Reason) == 0 || refusal.Reason[0] != ReasonMalformed || refused.Has(slot) {
 			continue
 		}

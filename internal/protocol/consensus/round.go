@@ -116,7 +116,6 @@ type Round struct {
 	tally         *verdictTally
 	follower      *follower
 	delayQueue    *delayQueue
-	unapprovable  *unapprovableUpdates
 	verdicts      *ownVerdicts
 	outbox        *outbox
 	certification *certification
@@ -156,7 +155,6 @@ func NewWithAuthor(options Options, author Author) *Round {
 	r.grace = newGracePeriod(state, r.schedule)
 	r.follower = newFollower(state, r.schedule, r.tally)
 	r.delayQueue = newDelayQueue(state, r.follower)
-	r.unapprovable = newUnapprovableUpdates(state, r.schedule, r.tally, r.follower)
 	r.verdicts = newOwnVerdicts(state, r.schedule, r.tally)
 	r.outbox = newOutbox(state, r.schedule)
 	r.certification = newCertification(state, r.schedule)

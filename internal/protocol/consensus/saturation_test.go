@@ -67,7 +67,7 @@ func TestCutWaitsForAQuorumOfAudits(t *testing.T) {
 				inputs.Add(slot)
 			}
 			for _, node := range c.nodes {
-				node.SetAuditInputs(inputs)
+				node.SetAuditLoad(inputs, 0)
 			}
 			acceptUpdates := func(nodes []*testNode) {
 				for _, node := range nodes {
@@ -91,7 +91,7 @@ func TestCutWaitsForEndorsementsOfASlowAudit(t *testing.T) {
 	c.publish(7)
 	c.runUntil(testPeriod)
 	for _, node := range c.nodes {
-		node.SetAuditInputs(node.GetTimely())
+		node.SetAuditLoad(node.GetTimely(), 0)
 	}
 	c.runUntil(testPeriod + 2*c.nodes[0].timing.Grace())
 	for _, node := range c.nodes {
@@ -126,8 +126,7 @@ func TestCutWaitsForFurtherBatchesOfASlowAudit(t *testing.T) {
 			}
 			c.runUntil(testPeriod + grace/2)
 			for _, node := range c.nodes {
-				node.SetAuditInputs(node.GetTimely())
-				node.SetAuditLatency(time.Duration(test.latencyGraceCount) * grace)
+				node.SetAuditLoad(node.GetTimely(), time.Duration(test.latencyGraceCount)*grace)
 			}
 			c.runUntil(testPeriod + time.Duration(test.graceCount)*grace)
 			for _, node := range c.nodes {

@@ -61,10 +61,9 @@ type schedule struct {
 	deadlineCount int
 	// graceStart is valid once the own deadline is marked.
 	graceStart time.Duration
-	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
-	// Other events do not count: a faulty creator can emit them throughout the grace period.
-	activeAt []time.Duration
-	// verdictsAt is activeAt for verdicts alone.
+	// abandoned holds the arguments of Abandon.
+	abandoned lattice.Bits
+	// verdictsAt holds the time at which each creator's newest verdicts were admitted.
 	verdictsAt []time.Duration
 }
 
@@ -78,7 +77,7 @@ func newSchedule(state *roundState) *schedule {
 	return &schedule{
 		roundState: state,
 		trainers:   trainers, timely: space.NewBits(), fetchable: space.NewBits(),
-		activeAt:     make([]time.Duration, len(state.config.FullNodes)),
+		abandoned:    space.NewBits(),
 		verdictsAt:   make([]time.Duration, len(state.config.FullNodes)),
 		seenByCounts: make([]int, len(state.config.Members)),
 	}
@@ -185,9 +184,6 @@ func (s *schedule) recordProgress(event *dag.Event) {
 	if hasVerdicts {
 		s.verdictsAt[event.Creator] = s.now
 	}
-	if isDeadline || hasVerdicts {
-		s.activeAt[event.Creator] = s.now
-	}
 	if !s.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && !s.closedAt.IsDue(s.now-s.timing.Grace()/2)) {
 		s.progressAt += min(s.getStallDuration(), s.timing.ProgressCredit())
 	}
@@ -235,12 +231,15 @@ func (r *Round) updateSchedule() {
 	}
 	r.checkTimers(0)
 	r.signDeferredRefusals()
-	if r.unapprovable.updateUnapprovable() {
-		r.refuseUnapprovable()
-	}
 	if !r.schedule.hasCut && r.isCutDue() && (!r.follower.refreshFollowed() || r.isCutDue()) {
 		r.schedule.markCut()
 	}
+}
+
+// Abandon says that the cut must no longer wait for participant's update, which it still accepts if that has enough verdicts.
+func (r *Round) Abandon(now time.Duration, participant genesis.Participant) {
+	r.beginInput(now)
+	r.schedule.abandoned.Add(lattice.Slot(participant))
 }
 
 // isCutDue has the reasons to cut before the grace period ends.
@@ -251,7 +250,7 @@ func (r *Round) isCutDue() bool {
 	if !r.schedule.closedAt.IsSet() {
 		return false
 	}
-	if r.unapprovable.isAwaitingUpdate() {
+	if !r.schedule.timely.Without(r.tally.refreshResolved()).IsSubset(r.schedule.abandoned) {
 		return false
 	}
 	// After a partition, the deadline events that make the other side's headers timely

@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,29 +10,156 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
-	for _, withholdsKey := range []bool{true, false} {
-		f, peer := newHolder(t)
-		f.addHeaders(lightLab)
-		if f.advance(time.Minute); withholdsKey {
-			f.closeRound()
-		} else {
+// requireStallAfter requires that the node refuses lightLab's update after timeout, within three polls.
+func (f *fixture) requireStallAfter(timeout time.Duration) {
+	f.t.Helper()
+	f.advance(timeout - 2*f.timing.TransferPoll())
+	f.requireUnavailable()
+	f.advance(5 * f.timing.TransferPoll())
+	f.requireUnavailable(lightLab)
+}
+
+// closeRoundEarly closes a round with the update of lightLab, timeLeft before its deadline.
+func (f *fixture) closeRoundEarly(timeLeft time.Duration) {
+	f.closeRound(lightLab)
+	f.dag.graceEnd = machine.At(f.now + timeLeft - f.timing.HeaderSpread() + f.timing.Grace())
+}
+
+func (f *fixture) receiveProgress(peer, lab genesis.Participant) {
+	progressed := lattice.NewBits(labCount)
+	progressed.Add(lattice.Slot(lab))
+	f.receive(peer, Message{Progress: progressed.AppendBitmap(nil, labCount)})
+}
+
+func TestWithheldKeyOrPayloadStallsAfterTheConfiguredTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		for _, withholdsKey := range []bool{true, false} {
+			f := newFixture(t, true, 1000, func(file *genesis.File) { file.Settings.StragglerTimeout = genesis.Duration(timeout) })
+			peer := f.getPeerAt(0)
+			f.connect(peer)
+			f.addHeaders(lightLab)
+			if f.advance(time.Minute); withholdsKey {
+				f.closeRound()
+			} else {
+				f.closeRound(lightLab)
+			}
+			f.requireStallAfter(timeout)
+			if !f.isFlushed || !f.isFinished {
+				t.Errorf("isFlushed is %t and isFinished is %t after the stall, expected true", f.isFlushed, f.isFinished)
+			}
 			f.closeRound(lightLab)
+			f.announce(peer, allChunks, lightLab)
+			f.advance(time.Second, peer)
+			if audited := f.entries[lightLab].audited; audited != primaryChunks {
+				t.Errorf("chunks %#x of the late update are audited, expected %#x", audited, primaryChunks)
+			}
 		}
-		if f.advance(2900 * millisecond); f.isFlushed == withholdsKey {
-			t.Fatalf("isFlushed is %v before the timeout, and withholdsKey is %v", f.isFlushed, withholdsKey)
+	}
+}
+
+func TestUpdateIsAwaitedWhileItProgressesAtAnyRate(t *testing.T) {
+	for name, addProgress := range map[string]func(f *fixture, peer genesis.Participant, step int){
+		"at the node":    func(f *fixture, _ genesis.Participant, step int) { f.storeChunks(1<<step, lightLab) },
+		"at a neighbour": func(f *fixture, peer genesis.Participant, _ int) { f.receiveProgress(peer, lightLab) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, peer := newHolder(t)
+			f.closeRound(lightLab)
+			for step := range 10 {
+				f.advance(2800 * millisecond)
+				addProgress(f, peer, step)
+			}
+			f.requireStallAfter(f.timing.StragglerTimeout())
+		})
+	}
+}
+
+func TestProgressIsNoSubstituteForTheKey(t *testing.T) {
+	f, peer := newHolder(t)
+	f.addHeaders(lightLab)
+	f.closeRound()
+	f.advance(2 * time.Second)
+	f.storeChunks(1, lightLab)
+	f.receiveProgress(peer, lightLab)
+	f.requireStallAfter(time.Second)
+}
+
+func TestLabCannotReportItsOwnProgress(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(peer)
+	for range 4 {
+		f.receiveProgress(peer, peer)
+		f.advance(time.Second)
+	}
+	f.requireUnavailable(peer)
+}
+
+func TestProgressAtAHolderThatDeliversNothingDoesNotCount(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.announce(peer, allChunks, lightLab)
+	for range 8 {
+		f.receiveProgress(peer, lightLab)
+		f.advance(time.Second)
+	}
+	f.requireUnavailable(lightLab)
+}
+
+func TestProgressOfUnresolvedUpdatesReachesTheFullNeighborsOnce(t *testing.T) {
+	f, peer := newHolder(t)
+	f.connect(lightLab)
+	f.closeRound(lightLab, lightLab+1)
+	f.dag.resolved.Add(lattice.Slot(lightLab + 1))
+	f.storeChunks(1, lightLab, lightLab+1)
+	f.advance(2 * time.Second)
+	for receiver, expected := range map[genesis.Participant][]byte{peer: {0, 0, 0, 0, 0, 1}, lightLab: nil} {
+		var bitmaps []byte
+		for _, message := range f.messages[receiver] {
+			bitmaps = append(bitmaps, message.Progress...)
 		}
-		// The lab has the time to restart from the closing on, however old its header is.
-		f.advance(f.timing.RestartTimeout() - f.timing.ProgressTimeout())
-		f.requireUnavailable()
-		f.advance(400 * millisecond)
-		f.requireUnavailable(lightLab)
+		if !slices.Equal(bitmaps, expected) {
+			t.Errorf("node %d gets the bitmaps %v, expected %v", receiver, bitmaps, expected)
+		}
+	}
+	for sender, size := range map[genesis.Participant]int{peer: labCount/8 + 1, lightLab: labCount / 8} {
+		if f.tryReceive(sender, Message{Progress: make([]byte, size)}) == nil {
+			t.Errorf("a bitmap of %d bytes from node %d is no error", size, sender)
+		}
+	}
+}
+
+func TestEarlyRoundHasALongerTimeoutUntilItsDeadline(t *testing.T) {
+	for timeLeft, timeout := range map[time.Duration]time.Duration{8 * time.Second: 8 * time.Second, time.Minute: 15 * time.Second} {
+		f := newFixture(t, true, 1000)
+		f.closeRoundEarly(timeLeft)
+		f.requireStallAfter(timeout)
+	}
+}
+
+func TestCompleteUpdateStallsSoonOnlyIfAnHonestNodeHasRefusedIt(t *testing.T) {
+	for _, extraRefusalCount := range []int{0, 1} {
+		f := newFixture(t, true, 1000)
 		f.closeRound(lightLab)
-		f.announce(peer, allChunks, lightLab)
-		f.advance(time.Second, peer)
-		if audited := f.entries[lightLab].audited; audited != primaryChunks {
-			t.Errorf("chunks %#x of the late update are audited, expected %#x", audited, primaryChunks)
-		}
+		f.storeChunks(allChunks, lightLab)
+		f.dag.endorsedStripes = f.Layout.GetStripes()
+		f.dag.refusers = make([]genesis.Creator, f.Config.FaultBound()+extraRefusalCount)
+		f.advance(2 * time.Second)
+		f.dag.approvalCount++
+		f.requireStallAfter([]time.Duration{15 * time.Second, f.timing.StragglerTimeout()}[extraRefusalCount])
+	}
+}
+
+func TestStalledUpdateIsAbandonedOnceAQuorumHasRefusedIt(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab)
+	f.dag.refusers = make([]genesis.Creator, f.Config.Quorum()-1)
+	if f.advance(10 * time.Second); f.abandoned != nil {
+		t.Fatalf("labs %v are abandoned without a quorum", f.abandoned)
+	}
+	f.dag.refusers = append(f.dag.refusers, 0)
+	f.HandleConsensus(f.now)
+	if f.collectOutput(); !slices.Equal(f.abandoned, []genesis.Participant{lightLab}) {
+		t.Errorf("labs %v are abandoned, expected lab %d", f.abandoned, lightLab)
 	}
 }
 
@@ -40,16 +168,16 @@ func TestApprovalsWaitForAPayloadFromItsHeaderOn(t *testing.T) {
 	f.addHeaders(lightLab)
 	f.advance(2 * time.Second)
 	f.closeRound(lightLab)
-	if f.advance(900 * millisecond); f.isFlushed {
+	if f.advance(700 * millisecond); f.isFlushed {
 		t.Fatal("the audit is flushed while the update may still come")
 	}
-	if f.advance(600 * millisecond); !f.isFlushed {
-		t.Error("the audit waits for an update of which nothing has arrived for 3.5 s")
+	if f.advance(800 * millisecond); !f.isFlushed || f.isFinished {
+		t.Errorf("isFlushed is %t and isFinished is %t after 3.5 s without a chunk, expected true and false", f.isFlushed, f.isFinished)
 	}
 	f.requireUnavailable()
 }
 
-func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
+func TestUnendorsedStripeStallsUnlessAReliableHolderOffersIt(t *testing.T) {
 	for _, isOffered := range []bool{false, true} {
 		f, peer := newHolder(t)
 		f.closeRound(lightLab)
@@ -61,51 +189,13 @@ func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
 			f.announce(peer, allChunks, lightLab)
 		}
 		for range 3 {
-			f.advance(1200 * millisecond)
+			f.advance(1300 * millisecond)
 			f.deliver(peer, 1)
 		}
 		if (len(f.unavailable) == 0) != isOffered {
 			t.Errorf("offered %t: the node has refused labs %v", isOffered, f.unavailable)
 		}
 	}
-}
-
-func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab)
-	f.storeChunks(primaryChunks, lightLab)
-	for lab := range 20 {
-		f.dag.resolved.Add(lattice.Slot(lab))
-		f.advance(f.timing.Feedback() / 2)
-	}
-	f.requireUnavailable()
-	f.advance(time.Second)
-	f.requireUnavailable(lightLab)
-}
-
-func TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab)
-	f.storeChunks(primaryChunks, lightLab)
-	for lab := range 20 {
-		f.dag.resolved.Add(lattice.Slot(lab))
-		f.advance(600 * millisecond)
-	}
-	f.requireUnavailable(lightLab)
-}
-
-func TestSlowUploaderTimesOutAfterTheDeliveryTimeout(t *testing.T) {
-	f := newFixture(t, true, 10)
-	f.connect(lightLab)
-	f.closeRound(lightLab)
-	f.announce(lightLab, allChunks, lightLab)
-	for range 4 {
-		f.advance(1450 * millisecond)
-		f.deliver(lightLab, 1)
-	}
-	f.requireUnavailable()
-	f.advance(500 * millisecond)
-	f.requireUnavailable(lightLab)
 }
 
 func TestTimeBehindABacklogDoesNotCountAgainstAnUpdate(t *testing.T) {
@@ -118,22 +208,8 @@ func TestTimeBehindABacklogDoesNotCountAgainstAnUpdate(t *testing.T) {
 	}
 	f.runBacklog(10*time.Second, peer, 1)
 	f.requireUnavailable()
-	f.advance(1500*millisecond, peer)
+	f.advance(4*time.Second, peer)
 	f.requireUnavailable(labs[20])
-}
-
-func TestTimeoutIsSignedOnlyWhenTheCutWaitsForNothingElse(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab, lightLab+1)
-	f.storeChunks(allChunks, lightLab+1)
-	if f.advance(10 * time.Second); !f.isFlushed {
-		t.Fatal("the approvals wait for an update that has timed out")
-	}
-	f.requireUnavailable()
-	f.dag.unapprovable.Add(lattice.Slot(lightLab + 1))
-	f.HandleConsensus(f.now)
-	f.collectOutput()
-	f.requireUnavailable(lightLab)
 }
 
 func TestNodeThatLacksMostUpdatesWaitsForTheGracePeriod(t *testing.T) {
@@ -146,122 +222,6 @@ func TestNodeThatLacksMostUpdatesWaitsForTheGracePeriod(t *testing.T) {
 		t.Fatal("the audit is not flushed before the grace period ends")
 	}
 	f.requireUnavailable()
-}
-
-func TestKeysAndChunksThatArriveInTurnDelayNoRefusal(t *testing.T) {
-	for _, withholdsKey := range []bool{true, false} {
-		f, _ := newHolder(t)
-		const awaitedLab = lightLab + 2
-		f.addHeaders(lightLab, lightLab+1)
-		if f.closeRound(awaitedLab); !withholdsKey {
-			f.closeRound(lightLab, lightLab+1)
-		}
-		f.storeChunks(allChunks, awaitedLab)
-		f.advance(20 * time.Second)
-		f.closeRound(lightLab)
-		f.storeChunks(allChunks, lightLab)
-		f.advance(300 * millisecond)
-		f.requireUnavailable()
-		f.dag.resolved.Add(lattice.Slot(awaitedLab))
-		f.advance(300 * millisecond)
-		f.requireUnavailable(lightLab + 1)
-	}
-}
-
-func TestTimeoutsStartAgainWhileTheGracePeriodGrows(t *testing.T) {
-	f := newFixture(t, true, 80)
-	f.closeRound(lightLab)
-	for range 20 {
-		f.dag.graceEnd = machine.At(f.now + f.timing.Grace())
-		f.advance(time.Second)
-	}
-	f.requireUnavailable()
-	f.advance(2 * f.timing.DeliveryTimeout())
-	f.requireUnavailable(lightLab)
-}
-
-// The lab uploads at a quarter of the slowest supported rate, and sends the node's own chunks last.
-func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
-	f := newFixture(t, true, 80)
-	peer := f.getPeerAt(0)
-	f.connect(peer)
-	f.closeRound(lightLab)
-	f.dag.graceEnd = machine.At(f.now + time.Minute + f.timing.Grace())
-	for index := range stripeCount {
-		f.advance(4*f.getSlowestUploadTime(1), peer)
-		f.announce(peer, 1<<index, lightLab)
-	}
-	f.advance(time.Second, peer)
-	f.requireStored(lightLab, primaryChunks)
-	f.requireUnavailable()
-}
-
-func TestUpdateDoesNotTimeOutWhileAnUntriedHolderOffersIt(t *testing.T) {
-	f, peer := newHolder(t)
-	f.closeRound(lightLab)
-	f.advance(2500 * millisecond)
-	f.announce(peer, allChunks, lightLab)
-	// No update is refused before RestartTimeout, so requireUnavailable cannot detect this timeout.
-	if f.advance(time.Second); f.entries[lightLab].hasEverTimedOut {
-		t.Fatalf("the update has timed out by %v, although an untried holder offers all its chunks", f.now)
-	}
-	f.requireUnavailable()
-	f.advance(2 * time.Second)
-	f.requireUnavailable(lightLab)
-}
-
-// An offer of over 3/4 of the chunks postpones the timeout by itself, so the holder offers only the missing ones.
-func TestUntriedOfferOfOnlyTheMissingChunksPostponesTheTimeout(t *testing.T) {
-	f, peer := newHolder(t)
-	f.closeRound(lightLab)
-	f.advance(2500 * millisecond)
-	f.announce(peer, f.downloads.missing[lightLab], lightLab)
-	if f.advance(time.Second); f.entries[lightLab].hasTimedOut {
-		t.Fatalf("the update has timed out at %v, although an untried holder offers its missing chunks", f.now)
-	}
-	f.advance(2 * time.Second)
-	f.requireUnavailable(lightLab)
-}
-
-func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab, lightLab+1)
-	f.storeChunks(allChunks, lightLab+1)
-	f.dag.refusers = make([]genesis.Creator, f.Config.FaultBound())
-	f.advance(10 * time.Second)
-	f.requireUnavailable()
-	f.dag.refusers = append(f.dag.refusers, 0)
-	f.advance(300 * millisecond)
-	f.requireUnavailable(lightLab)
-}
-
-func TestStepOfTheGracePeriodRestartsNoTimeout(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab)
-	f.advance(2 * time.Second)
-	f.dag.graceEnd = machine.At(f.timing.Grace() + f.timing.Dissemination())
-	f.advance(f.timing.RestartTimeout() - 1600*millisecond)
-	f.requireUnavailable(lightLab)
-}
-
-func TestOwnUpdateDelaysNoRefusal(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab, f.Self)
-	f.storeChunks(allChunks, f.Self)
-	f.advance(f.timing.RestartTimeout() + time.Second)
-	f.requireUnavailable(lightLab)
-}
-
-func TestUpdateIsArrivingFromAChunkUntilItTimesOutOrForTheSilenceTimeout(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab, lightLab+1)
-	f.storeChunks(allChunks, lightLab)
-	f.storeChunks(0x8000, lightLab+1)
-	for _, expectedCount := range []int{2, 1, 0} {
-		if f.advance(2500 * millisecond); f.dag.arriving.Count() != expectedCount {
-			t.Errorf("at %v %d updates are arriving, expected %d", f.now, f.dag.arriving.Count(), expectedCount)
-		}
-	}
 }
 
 func TestUpdateDoesNotStarveWhileAReliableHolderOffersIt(t *testing.T) {
@@ -279,16 +239,6 @@ func TestUpdateDoesNotStarveWhileAReliableHolderOffersIt(t *testing.T) {
 	}
 }
 
-func TestSlowUploaderTimesOutOnlyAtTheDeadlineOfAnEarlyRound(t *testing.T) {
-	f := newFixture(t, true, 1000)
-	f.connect(lightLab)
-	f.closeRoundEarly(20 * time.Second)
-	f.advance(19 * time.Second)
-	f.requireUnavailable()
-	f.advance(2 * time.Second)
-	f.requireUnavailable(lightLab)
-}
-
 func TestLabThatWaitsForTheRequestPoolDoesNotStarve(t *testing.T) {
 	f := newFixture(t, true, 10)
 	labs := f.listLightLabs(2 * minTotalWindows)
@@ -301,93 +251,13 @@ func TestLabThatWaitsForTheRequestPoolDoesNotStarve(t *testing.T) {
 	queuedCount := 0
 	for _, lab := range labs {
 		if e := &f.entries[lab]; len(f.requests[lab]) == 0 {
-			if queuedCount++; e.starvedFor != 0 || e.queuedFor == 0 {
-				t.Errorf("lab %d has no request, has starved for %v and is queued for %v", lab, e.starvedFor, e.queuedFor)
+			if queuedCount++; e.starvedFor != 0 {
+				t.Errorf("lab %d has no request and has starved for %v, expected 0", lab, e.starvedFor)
 			}
 		}
 	}
 	if queuedCount == 0 {
 		t.Error("every lab has a request, expected that the pool is used up")
-	}
-}
-
-// closeRoundEarly closes a round with the update of lightLab, timeLeft before its deadline.
-func (f *fixture) closeRoundEarly(timeLeft time.Duration) {
-	f.closeRound(lightLab)
-	f.dag.graceEnd = machine.At(f.now + timeLeft + f.timing.Grace())
-	// The node has seen this end of the grace period at the closing.
-	f.deliveries.graceEnd = f.dag.graceEnd
-}
-
-func TestLabThatFailsAtTheClosingHasTimeToRestart(t *testing.T) {
-	for _, isUploaded := range []bool{true, false} {
-		f, _ := newHolder(t)
-		if f.addHeaders(lightLab); isUploaded {
-			f.storeChunks(allChunks, lightLab)
-			f.advance(time.Minute)
-		}
-		f.closeRound()
-		f.advance(5200 * millisecond)
-		f.requireUnavailable()
-		f.advance(300 * millisecond)
-		f.requireUnavailable(lightLab)
-	}
-}
-
-func TestKeyOfARestartedLabLeavesTimeForItsChunks(t *testing.T) {
-	f, _ := newHolder(t)
-	f.addHeaders(lightLab)
-	f.closeRound()
-	f.advance(3500 * millisecond)
-	f.closeRound(lightLab)
-	f.advance(1700 * millisecond)
-	f.requireUnavailable()
-	f.advance(300 * millisecond)
-	f.requireUnavailable(lightLab)
-}
-
-// The minimum rate is 16 chunks in 7.8 s. Other updates are being resolved, so that DeliveryTimeout does not end the wait.
-func TestUploadBelowTheMinimumRateIsNotAwaitedAfterTheDeadline(t *testing.T) {
-	f := newFixture(t, true, 1000)
-	f.closeRound(lightLab)
-	for index := range 4 {
-		f.dag.resolved.Add(lattice.Slot(index))
-		f.storeChunks(1<<index, lightLab)
-		f.advance(1500 * millisecond)
-	}
-	f.requireUnavailable(lightLab)
-}
-
-// An upload at the slowest supported rate takes 7.8 s.
-func TestLastChunksOfAnUploadMayPauseForTheUploadTime(t *testing.T) {
-	f := newFixture(t, true, 20)
-	f.closeRound(lightLab)
-	f.storeChunks(allChunks>>1, lightLab)
-	f.advance(7500 * millisecond)
-	f.requireUnavailable()
-	f.advance(time.Second)
-	f.requireUnavailable(lightLab)
-}
-
-// An upload at the slowest supported rate takes 1.6 s.
-func TestUploadWithOverHalfOfItsChunksAtTheDeadlineGetsTheUploadTime(t *testing.T) {
-	f := newFixture(t, true, 1000)
-	f.closeRoundEarly(30 * time.Second)
-	f.advance(29500 * millisecond)
-	f.storeChunks(allChunks&^primaryChunks, lightLab)
-	f.advance(1800 * millisecond)
-	f.requireUnavailable()
-	f.advance(600 * millisecond)
-	f.requireUnavailable(lightLab)
-}
-
-func TestIncompleteUpdateIsArrivingUntilTheDeadlineOfAnEarlyRound(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRoundEarly(20 * time.Second)
-	for _, expectedCount := range []int{1, 0} {
-		if f.advance(19 * time.Second); f.dag.arriving.Count() != expectedCount {
-			t.Errorf("at %v %d updates are arriving, expected %d", f.now, f.dag.arriving.Count(), expectedCount)
-		}
 	}
 }
 

@@ -27,43 +27,37 @@ round_trip = "100ms"
 
 const lateUpload = "[[publish]]\nbefore_deadline = '500ms'\n"
 
-func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
+// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
+func TestDripHoldsOnlyTheRoundThatStartsItsBackoff(t *testing.T) {
 	const slowerUpload = "factor = 10\n"
 	slowLinks, trueSize := fmt.Sprintf(earlyRoundScenario, 10_000_000, 100), fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)
 	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
 	for _, test := range []struct {
-		name, text string
-		// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
-		maxSeconds float64
+		name, text                 string
+		firstSeconds, laterSeconds float64
 	}{
-		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 8},
-		{"drip at the deadline at true size", trueSize + slowUpload + lateUpload, 1.8 + 8},
-		{"drip on slow links", slowLinks + slowUpload, 3.2 + 45},
-		{"drip at true size", trueSize + slowUpload, 1.8 + 46},
-		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 120},
-		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120},
-		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25},
+		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 45, 3.2 + 2},
+		{"drip at the deadline at true size", trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 2},
+		{"drip at the deadline with seed 2", "seed = 2" + trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 2},
+		{"drip on slow links", slowLinks + slowUpload, 3.2 + 45, 3.2 + 45},
+		{"drip at true size", trueSize + slowUpload, 1.8 + 46, 1.8 + 46},
+		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 120, 3.2 + 120},
+		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120, 1.8 + 120},
+		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25, 25},
 	} {
-		t.Run(test.name, func(t *testing.T) { requireDecisionsWithin(t, test.text, test.maxSeconds) })
-	}
-}
-
-// See journal/bugs/bug-idle-quorum-delays-refusal.md.
-func TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize(t *testing.T) {
-	requireDecisionsWithin(t, "seed = 2"+fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
-}
-
-func requireDecisionsWithin(t *testing.T, text string, maxSeconds float64) {
-	report := simulateScenario(t, 3, text)
-	if len(report.Violations) > 0 {
-		t.Error(report.Violations)
-	}
-	for _, round := range report.Rounds {
-		seconds := round.PublishToDecisionSeconds.Max
-		if t.Logf("round %d: %.1f s", round.Round, seconds); seconds > maxSeconds || round.TimelyHonestAcceptedCount != 16 {
-			t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
-				round.Round, seconds, round.TimelyHonestAcceptedCount, maxSeconds)
-		}
+		t.Run(test.name, func(t *testing.T) {
+			report := simulateScenario(t, 3, test.text)
+			if len(report.Violations) > 0 {
+				t.Error(report.Violations)
+			}
+			for index, round := range report.Rounds {
+				seconds, maxSeconds := round.PublishToDecisionSeconds.Max, []float64{test.firstSeconds, test.laterSeconds}[min(index, 1)]
+				if t.Logf("round %d: %.1f s", round.Round, seconds); seconds > maxSeconds || round.TimelyHonestAcceptedCount != 16 {
+					t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
+						round.Round, seconds, round.TimelyHonestAcceptedCount, maxSeconds)
+				}
+			}
+		})
 	}
 }
 

@@ -2,7 +2,6 @@ package dispersal
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,24 +32,23 @@ const (
 
 // fakeConsensus is a DAG whose contents the test sets.
 type fakeConsensus struct {
-	timely, resolved, unapprovable, arriving lattice.Bits
+	timely, resolved lattice.Bits
 	// endorsedStripes have enough endorsements for every update but those in unendorsed.
 	endorsedStripes availability.StripeSet
 	unendorsed      lattice.Bits
 	pieceCounts     [fullNodeCount]int
 	// refusers refuse every update, and endorse none.
-	refusers    []genesis.Creator
-	cutCreators []genesis.Creator
-	graceEnd    machine.Deadline
-	// The first silentCount creators send no event. The others always have just sent one.
-	silentCount       int
+	refusers          []genesis.Creator
+	cutCreators       []genesis.Creator
+	graceEnd          machine.Deadline
+	approvalCount     int
 	lag, auditLatency time.Duration
 }
 
-func (c *fakeConsensus) GetTimely() lattice.Bits               { return c.timely }
-func (c *fakeConsensus) GetResolved() lattice.Bits             { return c.resolved }
-func (c *fakeConsensus) GetUnapprovable() lattice.Bits         { return c.unapprovable }
-func (c *fakeConsensus) CountRefusals(genesis.Participant) int { return len(c.refusers) }
+func (c *fakeConsensus) GetTimely() lattice.Bits                { return c.timely }
+func (c *fakeConsensus) GetResolved() lattice.Bits              { return c.resolved }
+func (c *fakeConsensus) CountApprovals(genesis.Participant) int { return c.approvalCount }
+func (c *fakeConsensus) CountRefusals(genesis.Participant) int  { return len(c.refusers) }
 func (c *fakeConsensus) HasDeclined(creator genesis.Creator, _ genesis.Participant, _ int) bool {
 	return slices.Contains(c.refusers, creator)
 }
@@ -60,18 +58,10 @@ func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator) int {
 func (c *fakeConsensus) HasCut(creator genesis.Creator) bool {
 	return slices.Contains(c.cutCreators, creator)
 }
-func (c *fakeConsensus) GetActiveTime(creator genesis.Creator) time.Duration {
-	if int(creator) < c.silentCount {
-		return 0
-	}
-	return math.MaxInt64
-}
-func (c *fakeConsensus) SetArriving(updates lattice.Bits)      { c.arriving = updates }
-func (c *fakeConsensus) SetAuditInputs(lattice.Bits)           {}
-func (c *fakeConsensus) SetAuditLatency(latency time.Duration) { c.auditLatency = latency }
-func (c *fakeConsensus) GetLag() time.Duration                 { return c.lag }
-func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool)    { return c.graceEnd.Get() }
-func (c *fakeConsensus) GetClosingProof() []byte               { return []byte(validProof) }
+func (c *fakeConsensus) SetAuditLoad(_ lattice.Bits, latency time.Duration) { c.auditLatency = latency }
+func (c *fakeConsensus) GetLag() time.Duration                              { return c.lag }
+func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool)                 { return c.graceEnd.Get() }
+func (c *fakeConsensus) GetClosingProof() []byte                            { return []byte(validProof) }
 func (c *fakeConsensus) GetEnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
 		return c.timely.Without(c.unendorsed)
@@ -91,6 +81,7 @@ type fixture struct {
 	messages                     map[genesis.Participant][]Message
 	sentCounts                   map[genesis.Participant]int
 	neighbors, unavailable       []genesis.Participant
+	abandoned                    []genesis.Participant
 	reveals                      []Key
 	complete                     availability.StripeSet
 	isFlushed, isFinished        bool
@@ -117,7 +108,7 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 	}
 	f := &fixture{
 		t:        t,
-		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), unapprovable: lattice.NewBits(labCount)},
+		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount)},
 		requests: map[genesis.Participant][]segmentKey{}, messages: map[genesis.Participant][]Message{},
 		sentCounts: map[genesis.Participant]int{},
 	}
@@ -173,6 +164,7 @@ func (f *fixture) collectOutput() {
 	for _, header := range ready.Unavailable {
 		f.unavailable = append(f.unavailable, header.Participant)
 	}
+	f.abandoned = append(f.abandoned, ready.Abandoned...)
 	if ready.Complete != nil {
 		f.complete = *ready.Complete
 	}

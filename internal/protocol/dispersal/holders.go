@@ -205,6 +205,18 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 	return h.samples[0]
 }
 
+// AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress).
+func (r *Round) AddProgressNote(now time.Duration, creator genesis.Participant, body []byte) {
+	index, isFull := r.Config.CreatorIndex(creator)
+	if !isFull || len(body) != 2 {
+		return
+	}
+	r.holders.noted[index] = int(binary.BigEndian.Uint16(body))
+	if r.holders.noted[index] < r.holders.noted[r.creator] && !r.closedAt.IsSet() {
+		r.advisor.transferMeter.slowerHolderAt = now
+	}
+}
+
 func (h *holders) updateActiveStripes(now time.Duration) {
 	if h.primaryChunks == h.Geometry.GetAllChunks() {
 		return
@@ -277,7 +289,7 @@ func (h *holders) getReach(activeDepth int, lateness time.Duration, maxDepth int
 // readRefusals replaces at once the holders that have refused an update and will not endorse it. A sixth of all honest
 // updates have one mistaken refusal. An update with more than half a stripe's holders against it waits for readEndorsements (journal/load-by-capacity.md).
 func (h *holders) readRefusals() {
-	for slot := range h.Consensus.GetTimely().Without(h.Consensus.GetResolved()).All() {
+	for slot := range h.getUnresolved().All() {
 		e, participant := &h.entries[slot], genesis.Participant(slot)
 		e.declined = 0
 		if count := h.Consensus.CountRefusals(participant); count == 0 || count > (h.Layout.GetReplicationFactor()+1)/2 {
@@ -306,7 +318,7 @@ func (h *holders) readEndorsements(now time.Duration) {
 	if !isClosed || now < closedAt+timeout {
 		return
 	}
-	due := h.Consensus.GetTimely().Without(h.Consensus.GetResolved())
+	due := h.getUnresolved()
 	for slot := range due.All() {
 		if e := &h.entries[slot]; e.state != stateRevealed || h.primaryChunks&^e.audited != 0 || now < e.auditedAt+timeout {
 			due.Remove(slot)

@@ -2,8 +2,6 @@ package dispersal_test
 
 import (
 	"testing"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // An upload takes 12.5 s, and the lead is 20 s. See journal/bugs/bug-retries-delay-slow-upload.md.
@@ -29,7 +27,5 @@ model = {parameters = 10_000_000, trainer = "synthetic"}
 publish = [{median = "1s"}, {nodes = "4", before_deadline = "5s", median = "0s"}]
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "4", upload_mbit = 2}]
 `
-	knownbug.ExpectFailure(t, `lost were those of labs 4, the first as rejected`, func(t *testing.T) {
-		requireAllAccepted(t, simulateScenario(t, 1, text))
-	})
+	requireAllAccepted(t, simulateScenario(t, 1, text))
 }

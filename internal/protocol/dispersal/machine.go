@@ -17,6 +17,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/straggler"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -61,8 +62,9 @@ type Ready struct {
 	Reveals []Key
 	// ProgressNote, if not nil, is to be gossiped as a note.
 	ProgressNote []byte
-	// Unavailable lists the updates to refuse, for which the cut must no longer wait.
+	// Unavailable lists the updates to refuse because they have stalled, and Abandoned those for which the cut must no longer wait.
 	Unavailable []certificate.Header
+	Abandoned   []genesis.Participant
 	// Complete, if not nil, is the new set of stripes of which the node has every piece and key that SetDemand's table accepts.
 	Complete *availability.StripeSet
 	// Measurements, if not nil, replaces the stored record for SetMeasurements.
@@ -99,15 +101,14 @@ type Machine struct {
 	measuredMbit float64
 	// confirmedMbit is the highest rate at which the neighbours have confirmed chunks in the open round, or 0.
 	confirmedMbit float64
-	// roundTrips holds the shortest round trip to each full neighbour that has answered a hello, up to MaxRoundTrip.
-	roundTrips map[genesis.Participant]time.Duration
+	stragglers    straggler.History
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
 }
 
 // New returns a Machine without neighbours. random decides the order in which it tries further ones.
 func New(random *rand.Rand) *Machine {
-	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}}
+	return &Machine{random: random, stragglers: straggler.History{}, avoidedUntil: map[genesis.Participant]uint64{}}
 }
 
 // SetConfig chooses the neighbours, from which the node downloads models, until it opens a round.
@@ -136,6 +137,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 func (m *Machine) CloseRound() {
 	if m.round != nil {
 		m.round.publisher.avoidSlowReceivers()
+		m.round.deliveries.recordStragglers()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}
 }

@@ -55,7 +55,7 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 	cheaters := formatAdversary("withhold", "40-44") + formatAdversary("withhold_key", "45-49") + formatAdversary("drip", "50-58")
 	for _, test := range []struct {
 		name, suffix string
-		// maxSeconds counts from the last publish to the decision. maxShare is that of the published bytes at the busiest node.
+		// maxSeconds counts from the last publish to the decision, in the last round. maxShare is that of the published bytes at the busiest node.
 		maxSeconds, maxShare float64
 	}{
 		{"no faults", "", 32, 0.43},
@@ -70,8 +70,13 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 		{"cheating labs", cheaters, 33, 0.45},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			report := simulateRounds(t, 1, test.suffix)
-			round := report.Rounds[0]
+			// An update that keeps arriving holds round 1 for the grace period, and the backoff bounds round 2.
+			roundCount := 1
+			if strings.Contains(test.suffix, "drip") || strings.Contains(test.suffix, "slow_serve") {
+				roundCount = 2
+			}
+			report := simulateRounds(t, uint64(roundCount), test.suffix)
+			round := report.Rounds[roundCount-1]
 			if len(report.Violations) > 0 || round.TimelyHonestCount < 41 || round.TimelyHonestAcceptedCount < round.TimelyHonestCount {
 				t.Errorf("%d of %d honest updates are accepted: %v",
 					round.TimelyHonestAcceptedCount, round.TimelyHonestCount, report.Violations)

@@ -64,10 +64,8 @@ type link struct {
 	linkSentCount, linkConfirmedCount int
 	// unreportedCount is the next Message.ReceivedCount.
 	unreportedCount int
-	// openedAt is when the link opened, and activeAt when it did or a chunk last moved.
-	openedAt, activeAt time.Duration
-	// addedAt is when the first hello was sent.
-	addedAt time.Duration
+	// activeAt is when the link opened or a chunk last moved.
+	activeAt time.Duration
 	// lastMessageAt is when its last message arrived, and sentAt the step of the last message to it.
 	lastMessageAt, sentAt time.Duration
 	outbox                Message
@@ -103,7 +101,7 @@ func (r *Round) addPeer(now time.Duration, id genesis.Participant) {
 	if p.isFull && r.isFull() {
 		payloadCount = len(r.entries)
 	}
-	p.link = &link{addedAt: now, available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.downloads.interest}}
+	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.downloads.interest}}
 	p.asLab, p.asHolder = source{peer: p, requests: r.downloads.labRequests}, source{peer: p, requests: r.downloads.holderRequests}
 	if r.peers = append(r.peers, p); p.isFull {
 		r.fullPeers = append(r.fullPeers, p)
@@ -148,9 +146,6 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.deliveries.receiveProgress(p, message.Progress); err != nil {
 		return err
 	}
-	if message.IsReply && p.isFull {
-		r.deliveries.measureRoundTrip(now, p)
-	}
 	if message.IsHello {
 		r.downloads.cancelRequests(p)
 		clear(p.available)
@@ -161,7 +156,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
 		if !wasOpen {
-			p.openedAt, p.confirmsChunks = now, message.ConfirmsChunks && p.isFull && r.isFull()
+			p.confirmsChunks = message.ConfirmsChunks && p.isFull && r.isFull()
 		}
 		if !wasOpen && r.publisher.isUploading() && slices.Contains(r.machine.base, p.id) {
 			r.publisher.reassignUnsentChunks()

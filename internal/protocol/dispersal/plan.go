@@ -7,8 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-const minEarlyPieceCount = 5
-
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (d *downloads) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := d.holders.selectMostlyStoredChunks(), update.ChunkSet(0)
@@ -26,7 +24,9 @@ func (d *downloads) planDownloads(now time.Duration) {
 		case stateSealed:
 			needed = auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | spareChunks
 			// The lab may have failed, and its key never come.
-			if d.closedAt.IsSet() {
+			if d.closedAt.IsDue(now - d.timing.ProgressTimeout()) {
+				needed = 0
+			} else if d.closedAt.IsSet() {
 				needed = d.holders.primaryChunks | d.holders.relayed[participant]
 			}
 		case stateRevealed:
@@ -75,19 +75,10 @@ func (d *downloads) submitPieces(now time.Duration, e *entry, needed update.Chun
 	}
 }
 
-// maySubmitEarly reports whether the complete primary pieces of a stalled update stop waiting for the others. Otherwise one withheld
-// piece would make substitutes fetch all pieces of its holders, and count those as progress. The audit compares
-// a piece with the median of the others, so a lab must not choose those: only one may be missing, of at least minEarlyPieceCount.
+// maySubmitEarly reports whether the complete primary pieces of a starving update stop waiting for the others. Otherwise one withheld
+// piece would make substitutes fetch all pieces of its holders, and count those as progress.
 func (d *downloads) maySubmitEarly(now time.Duration, e *entry) bool {
-	if min(e.starvedFor, now-e.progressAt) < d.timing.ProgressTimeout()/3 {
-		return false
-	}
-	primaryCount := d.holders.primaryChunks.Count() / d.Geometry.ChunksPerPiece
-	if primaryCount < minEarlyPieceCount || d.getWholeStripes(d.holders.primaryChunks&e.stored).Count() < primaryCount-1 {
-		return false
-	}
-	// On a fixed ring, complete audit pieces would lead to an approval without the check of the missing piece.
-	return d.Layout.IsDrawn() || d.holders.auditChunks&^e.stored != 0
+	return min(e.starvedFor, now-e.progressAt) >= d.timing.ProgressTimeout()/3
 }
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.

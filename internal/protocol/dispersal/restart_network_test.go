@@ -13,30 +13,37 @@ type restartCase struct {
 	publishLead, killOffset, downtime string
 }
 
+// requireAccepted runs the case with a straggler_timeout above the outage. At the default, the update may be rejected.
 func (c restartCase) requireAccepted(t *testing.T, fullNodeCount int, roundTrip string) {
 	const format = `
 seed = 3
 full_nodes = %[1]d
 labs = %[3]d
-genesis = {round_period = "2m"}
+genesis = {round_period = "2m", straggler_timeout = %[8]q}
 model = {parameters = 40_000_000, trainer = "synthetic"}
 publish = [{median = "1s"}, {nodes = "%[1]d", rounds = "2", before_deadline = %[5]q, median = "0s"}, {nodes = "%[2]d", rounds = "2", skip = true}]
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = %[4]q}, {nodes = "%[1]d", upload_mbit = 20}]
 fault = [{kind = "kill", nodes = "%[1]d", round = 2, trigger = "publish", offset = %[6]q, duration = %[7]q}]
 `
-	text := fmt.Sprintf(format, fullNodeCount, fullNodeCount+1, fullNodeCount+2, roundTrip, c.publishLead, c.killOffset, c.downtime)
-	if decision := simulateScenario(t, 2, text).Rounds[1].Decisions[fullNodeCount]; decision.Outcome != certificate.OutcomeAccept {
-		t.Errorf("the decision is %+v, expected accept", decision)
+	for _, timeout := range []string{"3s", "10s"} {
+		t.Run(timeout, func(t *testing.T) {
+			report := simulateScenario(t, 2, fmt.Sprintf(format, fullNodeCount, fullNodeCount+1, fullNodeCount+2, roundTrip, c.publishLead, c.killOffset, c.downtime, timeout))
+			decision := report.Rounds[1].Decisions[fullNodeCount]
+			if decision.Outcome != certificate.OutcomeAccept && (timeout != "3s" || decision.Reason != "rejected") || len(report.Violations) > 0 {
+				t.Errorf("the decision is %+v with violations %v, expected accept, or rejected at the default timeout", decision, report.Violations)
+			}
+		})
 	}
 }
 
 // See journal/bugs/bug-restart-with-timely-key-refused.md.
 func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 	for name, test := range map[string]restartCase{
-		"reconnects at the closing":     {"8400ms", "100ms", "8200ms"},
-		"down for 2.5 s after its key":  {"1500ms", "2400ms", "2500ms"},
-		"down for 4.1 s after its key":  {"1500ms", "2400ms", "4100ms"},
-		"few chunks before the failure": {"500ms", "1400ms", "4100ms"},
+		"reconnects at the closing":       {"8400ms", "100ms", "8200ms"},
+		"down for 2.5 s after its key":    {"1500ms", "2400ms", "2500ms"},
+		"down for 4.1 s after its key":    {"1500ms", "2400ms", "4100ms"},
+		"few chunks before the failure":   {"500ms", "1400ms", "4100ms"},
+		"down for 6 s across the closing": {"3s", "1s", "6s"},
 	} {
 		for _, fullNodeCount := range []int{4, 13, 31} {
 			t.Run(fmt.Sprintf("%s with %d full nodes", name, fullNodeCount), func(t *testing.T) { test.requireAccepted(t, fullNodeCount, "60ms") })

@@ -28,17 +28,14 @@ const (
 type Consensus interface {
 	GetTimely() lattice.Bits
 	GetResolved() lattice.Bits
-	GetUnapprovable() lattice.Bits
-	SetArriving(updates lattice.Bits)
-	SetAuditInputs(updates lattice.Bits)
-	SetAuditLatency(latency time.Duration)
+	SetAuditLoad(inputs lattice.Bits, latency time.Duration)
+	CountApprovals(participant genesis.Participant) int
 	CountRefusals(participant genesis.Participant) int
 	HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool
 	GetEnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator genesis.Creator) int
 	HasCut(creator genesis.Creator) bool
 	GetLag() time.Duration
-	GetActiveTime(creator genesis.Creator) time.Duration
 	GetGraceEnd() (at time.Duration, isClosed bool)
 	GetClosingProof() []byte
 }
@@ -67,8 +64,7 @@ type RoundOptions struct {
 //
 //	State     Fetches                                     Next states
 //	unknown   nothing                                     sealed: AddHeaders
-//	sealed    the active stripes                            revealed: AddKey; keyless: ProgressTimeout after closing
-//	keyless   nothing                                     revealed: AddKey
+//	sealed    the active stripes                          revealed: AddKey
 //	revealed  also the pieces that lack endorsements
 //	excluded  nothing                                     Follows any state but accepted: AddRefusal, SetDemand
 //	accepted  the demanded stripes                        Follows any state: SetDemand
@@ -77,7 +73,6 @@ type entryState uint8
 const (
 	stateUnknown entryState = iota
 	stateSealed
-	stateKeyless
 	stateRevealed
 	stateExcluded
 	stateAccepted
@@ -97,6 +92,8 @@ type entry struct {
 	pending  update.ChunkSet
 	// submitted chunks are in an Audit job, and audited ones in a completed one.
 	submitted, audited update.ChunkSet
+	// submittedAt is the time since which some submitted piece is unaudited.
+	submittedAt machine.Deadline
 	// auditedAt is when the primary pieces were audited. unendorsed holds the pieces that lack enough endorsements
 	// one HolderTimeout later, and substituted those of them that this node fetches.
 	auditedAt               time.Duration
@@ -110,11 +107,11 @@ type entry struct {
 // Each of its parts names the other parts that it uses. Its output is that of its Machine.
 type Round struct {
 	roundState
-	// On a light node holders, downloads, deliveries and probe stay idle.
+	// On a light node holders, downloads, deliveries and audits stay idle.
 	holders    *holders
 	downloads  *downloads
 	deliveries *deliveryMonitor
-	probe      *quorumProbe
+	audits     *auditBatches
 	publisher  *publisher
 	uploads    *uploads
 	advisor    *advisor
@@ -165,8 +162,6 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	state := &r.roundState
 	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
 	r.downloads = &downloads{roundState: state, holders: r.holders}
-	r.probe = &quorumProbe{roundState: state, holders: r.holders, notedAt: make([]machine.Deadline, len(options.Config.FullNodes))}
-	r.deliveries = &deliveryMonitor{roundState: state, holders: r.holders, downloads: r.downloads, probe: r.probe}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
 	r.uploads.window = sendWindow{roundState: state, advisor: r.advisor, publisher: r.publisher, previousMbit: machine.Take(&m.confirmedMbit)}
 	if r.Stored == nil {
@@ -174,6 +169,8 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	}
 	r.creator, _ = r.Config.CreatorIndex(r.Self)
 	r.labCount = len(r.order)
+	r.deliveries = newDeliveryMonitor(state, r.holders, r.downloads)
+	r.audits = &auditBatches{roundState: state, holders: r.holders, downloads: r.downloads, deliveries: r.deliveries}
 	r.groupPriorities = make([]priority, memberCount)
 	r.applyLinkRate(machine.Take(&m.measuredMbit))
 	r.advisor.transferLead = r.advisor.computeTransferLead()
@@ -239,8 +236,8 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 	r.ready.Keys = append(r.ready.Keys, key)
 	if e := &r.entries[key.Participant]; e.id == key.ID {
 		e.hasKey = true
-		if e.state == stateSealed || e.state == stateKeyless {
-			e.state, e.hasTimedOut, e.revealedAt = stateRevealed, false, now
+		if e.state == stateSealed {
+			e.state, e.progressAt = stateRevealed, now
 		}
 		r.scheduleStep(now)
 	}
@@ -253,7 +250,7 @@ func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, 
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
-	r.deliveries.hasUnflushedAudits = r.deliveries.hasUnflushedAudits || r.getChunks(stripes)&(r.holders.activeChunks|e.declined|e.substituted) != 0
+	r.audits.hasUnflushedAudits = r.audits.hasUnflushedAudits || r.getChunks(stripes)&(r.holders.activeChunks|e.declined|e.substituted) != 0
 	r.scheduleStep(now)
 }
 
@@ -284,7 +281,7 @@ func (r *Round) HandleConsensus(now time.Duration) {
 		r.markClosed(now)
 		r.advisor.measureBusyTime(now, r.holders.activeChunks)
 	}
-	r.deliveries.refuseUnavailable(now)
+	r.deliveries.abandonUpdates()
 }
 
 // scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval (journal/source-selection.md).
@@ -309,11 +306,7 @@ func (r *Round) runTimers(now time.Duration) {
 	if r.isFull() {
 		r.downloads.planDownloads(now)
 		r.downloads.requestChunks(now)
-		r.deliveries.measureAuditLatency(now)
-		// This order leaves the audit one step for its approvals, which then share the event.
-		r.deliveries.flushVerdictsIfComplete()
-		r.deliveries.flushAuditIfComplete()
-		r.deliveries.finishAuditIfComplete()
+		r.audits.advanceAudit(now)
 		r.holders.reportCompleteStripes()
 	}
 	r.lastStep = now
@@ -339,7 +332,6 @@ func (r *Round) pollTimeouts(now time.Duration) {
 			r.holders.readAttestations(now)
 		}
 		r.deliveries.checkDeliveries(now)
-		r.probe.sendNote(now)
 	}
 	r.publisher.advancePublication(now)
 	r.rotateNeighbors(now)

@@ -34,37 +34,10 @@ func TestApprovalsWaitForAPausedLabAtAShortPeriod(t *testing.T) {
 	requireApprovalsWaitForPausedLab(t, 1200*time.Millisecond, setShortPeriod)
 }
 
-func TestAuditRefusalsWaitForAPausedLabUntilRestartTimeout(t *testing.T) {
-	for _, test := range []struct{ hasKey, resumes bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
-		f := newFixture(t, true, 1000)
-		f.addHeaders(lightLab)
-		f.closeRound(lightLab + 1)
-		f.storeChunks(primaryChunks, lightLab+1)
-		if test.hasKey {
-			f.closeRound(lightLab)
-		}
-		pause := f.timing.RestartTimeout() - 100*millisecond
-		if test.resumes {
-			pause = 4 * time.Second
-		}
-		if f.advance(pause); f.isFinished {
-			t.Errorf("%+v: FinishAudit is set at %v, while the update may still arrive", test, f.now)
-		}
-		f.requireUnavailable()
-		if test.resumes {
-			f.closeRound(lightLab)
-			f.storeChunks(primaryChunks, lightLab)
-		}
-		if f.advance(400 * millisecond); !f.isFinished {
-			t.Errorf("%+v: FinishAudit is not set at %v", test, f.now)
-		}
-	}
-}
-
-func TestAuditRefusalsWaitForASlowUploadUntilTheDeadlineOfAnEarlyRound(t *testing.T) {
+func TestAuditRefusalsWaitUntilAnUpdateHasStalled(t *testing.T) {
 	f := newFixture(t, true, 1000)
-	f.closeRoundEarly(time.Minute)
-	if f.advance(59 * time.Second); !f.isFlushed || f.isFinished {
+	f.closeRoundEarly(10 * time.Second)
+	if f.advance(9 * time.Second); !f.isFlushed || f.isFinished {
 		t.Errorf("before the deadline isFlushed is %t and isFinished is %t, expected true and false", f.isFlushed, f.isFinished)
 	}
 	if f.advance(2 * time.Second); !f.isFinished {

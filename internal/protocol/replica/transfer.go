@@ -29,6 +29,7 @@ type Verdict struct {
 // transfer is what a replica needs of a dispersal.Round.
 type transfer interface {
 	GetPublishLead() time.Duration
+	ListLabsInBackoff() []genesis.Participant
 	SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations dispersal.Attestations)
 	AddProgressNote(now time.Duration, creator genesis.Participant, body []byte)
 	SetFlooders(now time.Duration, flooders []genesis.Participant)
@@ -79,6 +80,9 @@ func (r *Replica) openTransfer() bool {
 		}
 	}
 	round.transfer = r.dispersal.OpenRound(r.now, options)
+	if labs := round.transfer.ListLabsInBackoff(); len(labs) > 0 {
+		r.logger.Info("the round does not wait for labs that have delayed earlier rounds", "round", round.Round, "labs", labs)
+	}
 	if reveal := cmp.Or(round.ownReveal, contents.OwnReveal); reveal != nil && ownHeader != nil {
 		id := update.ID{Participant: ownHeader.Participant, PayloadHash: ownHeader.PayloadHash}
 		round.transfer.Resume(r.now, dispersal.Key{ID: id, Reveal: *reveal})
@@ -120,12 +124,23 @@ func (r *Replica) advanceDispersal() {
 	for _, header := range ready.Unavailable {
 		round.consensus.Refuse(r.now, header, r.options.UnavailableReason)
 	}
+	for _, participant := range ready.Abandoned {
+		round.consensus.Abandon(r.now, participant)
+	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
 	}
 	if ready.Closed {
 		r.observeClosing(roundclock.Observed)
 	}
+}
+
+// ListLabsInBackoff returns the labs that the open round does not await because of their earlier rounds.
+func (r *Replica) ListLabsInBackoff() []genesis.Participant {
+	if r.round == nil || r.round.transfer == nil {
+		return nil
+	}
+	return r.round.transfer.ListLabsInBackoff()
 }
 
 // AddReveal gives the open round of a full node a key that comes from its lab.

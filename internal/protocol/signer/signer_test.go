@@ -339,7 +339,7 @@ func TestStandbyEndsWhenVerdictsStop(t *testing.T) {
 		p.HandleRoundOutput(c.Now(), consensus.Ready{Progressed: lattice.Bits{1}})
 	}
 	p.requirePermissions(PermitNotes)
-	p.runFor(timing.Defaults.SilenceTimeout)
+	p.runFor(7 * time.Second)
 	p.requirePermissions(PermitEvents)
 }
 

@@ -1,6 +1,10 @@
 package timing
 
-import "time"
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
 
 // MaxBlobRefusal is the time from a decision for which a full node with a slow uplink serves no blob to light nodes.
 const MaxBlobRefusal = 5 * time.Second
@@ -32,7 +36,7 @@ func (s Schedule) HolderTimeout() time.Duration {
 	return max(s.Feedback(), s.Scale(s.SlowCallAge))
 }
 
-// ProgressTimeout is the time for which a closed round waits for a key, or for any progress of an incomplete update: 3 s.
+// ProgressTimeout is the time after which the transfer and the audit of other updates stop waiting for one that starves: 3 s.
 func (s Schedule) ProgressTimeout() time.Duration {
 	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination()) + s.ProcessingDelay
 }
@@ -40,10 +44,18 @@ func (s Schedule) ProgressTimeout() time.Duration {
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
 func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
 
-// RestartTimeout is the least time from a lab's failure to a refusal as unavailable, in which it can restart and reconnect: 5.25 s.
-func (s Schedule) RestartTimeout() time.Duration {
-	return min(s.ProgressTimeout()+s.KeyCheckTimeout, s.Grace()*3/4)
+// StragglerTimeout is the time without a key or progress after which an update has stalled: 3 s. It is the setting
+// straggler_timeout, or the time that keys and substitutes need in a very large network.
+func (s Schedule) StragglerTimeout() time.Duration {
+	timeout := genesis.Settings{StragglerTimeout: s.StragglerSetting}.GetStragglerTimeout(s.Period)
+	return max(timeout, s.HolderTimeout()+s.Dissemination()) + s.ProcessingDelay
 }
+
+// LongStragglerTimeout replaces a shorter StragglerTimeout before the deadline, and if the node lacks nothing of the update: 15 s.
+const LongStragglerTimeout = MaxGrace / 3
+
+// MaxHoldTime is the time for which an update may hold a round after the deadline without starting a backoff: 11.25 s.
+func (s Schedule) MaxHoldTime() time.Duration { return max(s.Grace()/4, 2*s.FallbackTimeout) }
 
 // MaxSubstitutionTime is the longest download that substitutes may leave until after the closing: 36 s.
 func (s Schedule) MaxSubstitutionTime() time.Duration { return s.Grace() * 4 / 5 }

@@ -32,7 +32,7 @@ type Parameters struct {
 	IdleTimeout time.Duration
 	// FallbackTimeout is the time for which a node lacks something before it takes the slow path: it polls for the
 	// certificate of a decided table, leaves a slow source of certificates, follows banned forkers to reach a quorum,
-	// gives up an update without progress, or without a neighbour stops being current.
+	// approves other updates without one that starves, or without a neighbour stops being current.
 	FallbackTimeout time.Duration
 
 	// BlobCallTimeout ends a call for a blob chunk.
@@ -49,8 +49,6 @@ type Parameters struct {
 	StallStep time.Duration
 	// StallLag is the lag at which a stall counts half.
 	StallLag time.Duration
-	// SilenceTimeout is the time without a verdict or marker, in a closed round, after which no cut waits for a creator's approval.
-	SilenceTimeout time.Duration
 
 	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
 	ChunkQueueDelay time.Duration
@@ -110,9 +108,8 @@ var Defaults = Parameters{
 	MaxSampleAge:    2 * time.Second,
 	KeyCheckTimeout: 2250 * time.Millisecond,
 
-	StallStep:      500 * time.Millisecond,
-	StallLag:       30 * time.Millisecond,
-	SilenceTimeout: 7 * time.Second,
+	StallStep: 500 * time.Millisecond,
+	StallLag:  30 * time.Millisecond,
 
 	ChunkQueueDelay:  200 * time.Millisecond,
 	RequestQueueTime: 800 * time.Millisecond,

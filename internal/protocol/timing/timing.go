@@ -30,8 +30,10 @@ type Schedule struct {
 	// Period is the time between deadlines.
 	Period        time.Duration
 	FullNodeCount int
-	// ProcessingDelay is what a saturated CPU adds to ChunkTimeout and ProgressTimeout. It follows SaturationDelay.
+	// ProcessingDelay is what a saturated CPU adds to ChunkTimeout, ProgressTimeout and StragglerTimeout. It follows SaturationDelay.
 	ProcessingDelay time.Duration
+	// StragglerSetting is genesis.Settings.StragglerTimeout.
+	StragglerSetting genesis.Duration
 }
 
 // New returns the Schedule of config under Defaults and without overload, for code outside a replica.
@@ -41,7 +43,7 @@ func New(config *genesis.Config) Schedule {
 
 // GetSchedule returns the Schedule of the rounds in which config and state are in force. p may be nil.
 func (p *Parameters) GetSchedule(config *genesis.Config, state certificate.PeriodState) Schedule {
-	return Schedule{Parameters: p.Resolve(), Period: state.Period(config), FullNodeCount: len(config.FullNodes)}
+	return Schedule{Parameters: p.Resolve(), Period: state.Period(config), FullNodeCount: len(config.FullNodes), StragglerSetting: config.Settings.StragglerTimeout}
 }
 
 // addPerNode returns base plus increment for each full node.

@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
 
-// repeatedVerdictInterval is shorter than timing.Parameters.SilenceTimeout, so a connected node never finds the adversary silent.
+// repeatedVerdictInterval is the time between the events that make the adversary look busy.
 const repeatedVerdictInterval = 3 * time.Second
 
 // startWithholdVerdicts removes all approvals and refusals, and repeats an empty approvals item from the deadline event to the cut.

@@ -23,25 +23,10 @@ var revertedFixes = []struct {
 		"return buildNoteMessage(r.config, r.number, note, map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel])",
 	}}},
 	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
-		{"consensus/unapprovable.go", "type unapprovableUpdates struct {", "type unapprovableUpdates struct {\nonlyDisputedSince machine.Deadline"},
-		{"consensus/unapprovable.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
-		{"consensus/unapprovable.go", "return !unresolved.IsSubset(u.abandoned) || u.isMajority(unresolved)", `
-			disputed := u.abandoned.Clone()
-			for index := range disputed {
-				disputed[index] |= u.tally.refusalCounts[index].AtLeast(u.config.FaultBound() + 1)
-			}
-			if !unresolved.IsSubset(disputed) || 2*unresolved.Count() > u.schedule.trainers.Count() {
-				u.onlyDisputedSince.Clear()
-				return true
-			}
-			u.onlyDisputedSince.Arm(u.now)
-			return !unresolved.IsSubset(u.abandoned) && !u.checkOrArmTimerAfter(u.onlyDisputedSince, u.timing.Feedback())`},
+		{"consensus/resolution.go", "t.auditRefusalCounts[index].AtLeast((creatorCount+1)/2)", "t.refusalCounts[index].AtLeast(t.config.FaultBound()+1)"},
 	}},
-	{"a late key delays the refusal of other updates", "delay", "16", "(?s)stagger_keys.*withhold_piece|withhold_piece.*stagger_keys", [][3]string{
-		// Three rules each end this delay: a timeout is remembered, a key is no progress, and a disputed or own update delays no refusal.
-		{"dispersal/delivery.go", "e.hasEverTimedOut || e.hasTimedOut || isLate", "e.hasTimedOut || isLate && false"},
-		{"dispersal/round.go", "e.hasKey = true\n\t\tif e.state == stateSealed", "e.hasKey, e.progressAt = true, now\n\t\tif e.state == stateSealed"},
-		{"dispersal/delivery.go", " && !isDisputed {", " && (true || isDisputed) {"},
+	{"a late key delays the refusal of other updates", "delay", "16", "stagger_keys", [][3]string{
+		{"straggler/straggler.go", "w.state = Resumed", "w.state = Arriving"},
 	}},
 	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | t.findMalformed(index)", ""}}},
 	{"a restart begins a new timer", "deadline|fairness", "0", "'stop'", [][3]string{

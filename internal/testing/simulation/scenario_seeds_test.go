@@ -103,9 +103,15 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		if err != nil {
 			return figures, err
 		}
+		var addedTimes []time.Duration
 		for index, round := range baseline.Rounds {
-			figures.addedTime = max(figures.addedTime, convertSeconds(report.Rounds[index].DeadlineToModelSeconds.Max-round.DeadlineToModelSeconds.Max))
+			addedTimes = append(addedTimes, convertSeconds(report.Rounds[index].DeadlineToModelSeconds.Max-round.DeadlineToModelSeconds.Max))
 		}
+		// An update that keeps arriving may hold one round for the grace period. Its backoff outlasts the run.
+		if slices.Sort(addedTimes); slices.Contains(d.attackKinds, scenario.AdversarySlowUpload) {
+			addedTimes = addedTimes[:len(addedTimes)-1]
+		}
+		figures.addedTime = max(slices.Max(addedTimes), 0)
 		if figures.addedTime > d.maxAddedTime {
 			problems = append(problems, fmt.Errorf("delay: %v add %v to a round, the limit is %v", d.attackKinds, figures.addedTime, d.maxAddedTime))
 		}

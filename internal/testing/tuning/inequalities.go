@@ -43,7 +43,6 @@ func listInequalities(s timing.Schedule) []inequality {
 		{"a complete batch leaves early", s.EventGap(), s.VerdictBatch()},
 		{"the deadline event precedes the earliest next deadline", s.HeaderSpread(), s.Period / 2},
 		{"stopped leaders cost a constant", s.EstimateDelay(0, s.FullNodeCount/3), 4 * s.Dissemination()},
-		{"a node that waits for a slow upload is not silent", s.DeliveryTimeout(), s.SilenceTimeout + 3*s.Feedback()},
 		{"timeouts grow", s.WaveTimeout(0), s.WaveTimeout(1)},
 		// Gossip
 		{"five hops fit into a dissemination", 5 * s.GossipTick(), s.Dissemination()},
@@ -58,10 +57,8 @@ func listInequalities(s timing.Schedule) []inequality {
 		{"a request leaves the queue before it is late", s.RequestQueueTime, s.SlowCallAge},
 		{"timeouts have a resolution of several polls", 4 * s.TransferPoll(), s.ChunkTimeout()},
 		{"a batch does not time out", 2 * s.BatchDelay, s.ChunkTimeout()},
-		{"another neighbour is asked before the update is given up", s.ChunkTimeout() + s.Dissemination(), s.ProgressTimeout()},
-		{"later holders fetch before the update is given up", s.HolderTimeout() + s.TransferPoll(), s.ProgressTimeout()},
-		{"an upload that makes progress gets longer", s.ProgressTimeout(), s.DeliveryTimeout()},
-		{"no lab holds the round for the whole grace period", s.DeliveryTimeout(), s.Grace()},
+		{"another neighbour is asked before the update stalls", s.ChunkTimeout() + s.Dissemination(), s.StragglerTimeout()},
+		{"later holders fetch before the update stalls", s.HolderTimeout() + s.TransferPoll(), s.StragglerTimeout()},
 		{"keys arrive before the last approvals are due", s.HeaderSpread() + 2*s.Dissemination(), s.Grace() - s.ApprovalLead()},
 		{"a trainer has time to train", s.PublishMargin(), s.MaxPublishLead()},
 		// Aggregation

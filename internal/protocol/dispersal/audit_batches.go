@@ -1,0 +1,109 @@
+package dispersal
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// auditPhase is the last of Jobs.FlushAudit and Jobs.FinishAudit that has been set.
+type auditPhase uint8
+
+const (
+	auditCollecting auditPhase = iota
+	auditFlushed
+	auditFinished
+)
+
+// auditBatches tells the audit when to give its verdicts, and consensus how long it takes.
+type auditBatches struct {
+	*roundState
+	holders    *holders
+	downloads  *downloads
+	deliveries *deliveryMonitor
+
+	phase auditPhase
+	// hasUnflushedAudits says that a piece was audited since the last Jobs.FlushVerdicts.
+	hasUnflushedAudits bool
+	// latency is the longest time for which an update has had a submitted piece that was unaudited.
+	latency time.Duration
+}
+
+// advanceAudit runs in each step, after the pieces are submitted. A step follows each HandleAudit and each poll.
+func (a *auditBatches) advanceAudit(now time.Duration) {
+	a.reportAuditLoad(now)
+	graceEnd, isClosed := a.Consensus.GetGraceEnd()
+	if !isClosed {
+		return
+	}
+	// This order leaves the audit one step for its approvals, which then share the event.
+	a.flushVerdictsIfComplete()
+	isLate := now >= graceEnd-a.timing.ApprovalLead()
+	if a.phase == auditCollecting {
+		if count, isDelayed := a.countUnaudited(a.holders.auditChunks, a.delaysVerdicts); isLate || !isDelayed && a.isMinority(count) {
+			a.phase, a.ready.FlushAudit = auditFlushed, true
+		}
+	}
+	// A refusal that compares updates is final, so it waits for all that may still come. See journal/bugs/bug-early-approvals-change-verdicts.md.
+	if a.phase == auditFlushed {
+		if _, isDelayed := a.countUnaudited(a.holders.auditChunks, a.deliveries.isAwaited); isLate || !isDelayed {
+			a.phase, a.ready.FinishAudit = auditFinished, true
+		}
+	}
+	count, isFetching := a.countUnaudited(a.holders.activeChunks|a.holders.auditChunks, a.isFetchable)
+	a.holders.isAuditBlocked = a.phase != auditFinished && !isFetching && count > 0 && a.isMinority(count)
+}
+
+// countUnaudited returns the number of unresolved updates of which some of chunks are unaudited, and whether one of them matches.
+func (a *auditBatches) countUnaudited(chunks update.ChunkSet, matches func(genesis.Participant) bool) (count int, hasMatch bool) {
+	for slot := range a.getUnresolved().All() {
+		if e := &a.entries[slot]; e.state != stateExcluded && (chunks|e.declined)&^e.audited != 0 {
+			count, hasMatch = count+1, hasMatch || matches(genesis.Participant(slot))
+		}
+	}
+	return count, hasMatch
+}
+
+// delaysVerdicts reports whether the verdicts on other updates wait for participant's. If not, it gets its own later.
+func (a *auditBatches) delaysVerdicts(participant genesis.Participant) bool {
+	return a.deliveries.isAwaited(participant) && a.entries[participant].starvedFor < a.timing.ProgressTimeout()
+}
+
+// isFetchable reports whether the node has participant's key, and all chunks or an offer of one more.
+// See journal/bugs/bug-uneven-updates-miss-short-grace.md.
+func (a *auditBatches) isFetchable(participant genesis.Participant) bool {
+	missing := a.downloads.missing[participant]
+	return a.entries[participant].state == stateRevealed && (missing == 0 || a.removeOffered(participant, missing) != missing)
+}
+
+// flushVerdictsIfComplete ends the batch of verdicts whenever the pieces for which the node is needed are audited for every awaited update.
+// See journal/fetch-rule.md.
+func (a *auditBatches) flushVerdictsIfComplete() {
+	if !a.hasUnflushedAudits || a.phase == auditCollecting && !a.holders.isAuditStripeDeferred {
+		return
+	}
+	if _, isDelayed := a.countUnaudited(a.holders.activeChunks, a.delaysVerdicts); !isDelayed {
+		a.holders.hasActivePieces, a.hasUnflushedAudits, a.ready.FlushVerdicts = true, false, true
+	}
+}
+
+func (a *auditBatches) reportAuditLoad(now time.Duration) {
+	inputs := lattice.NewBits(len(a.entries))
+	for index := range a.entries {
+		e := &a.entries[index]
+		if submittedAt, isPending := e.submittedAt.Get(); isPending {
+			a.latency = max(a.latency, now-submittedAt)
+		}
+		if e.submitted&^e.audited != 0 {
+			e.submittedAt.Arm(now)
+		} else {
+			e.submittedAt.Clear()
+		}
+		if e.state == stateRevealed && a.holders.auditChunks&^e.submitted == 0 {
+			inputs.Add(lattice.Slot(index))
+		}
+	}
+	a.Consensus.SetAuditLoad(inputs, a.latency)
+}

@@ -1,0 +1,68 @@
+package straggler
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// maxBackoffRounds is the longest backoff, which follows those of 4 and 32 rounds.
+const maxBackoffRounds = 256
+
+// History holds the labs that a node does not await because of their earlier rounds. It is local policy, and ends with the process.
+type History map[genesis.Participant]record
+
+type record struct {
+	// hasMissed says that a quorum has refused a stalled update of the lab, and none has been accepted since. That alone starts no backoff, because
+	// faulty receivers can cause it. The lab then avoids them.
+	hasMissed bool
+	// stalls is the backoff for a further miss, which an accept ends. holds is that for exceeding Rule.MaxHoldTime. An accept does
+	// not end it, because a lab could otherwise hold every other round for the whole grace period.
+	stalls, holds certificate.Ban
+}
+
+// ListLabsInBackoff returns the labs that round does not await, in ascending order.
+func (h History) ListLabsInBackoff(round uint64) []genesis.Participant {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h)), func(lab genesis.Participant) bool {
+		return round > max(h[lab].stalls.LastRound, h[lab].holds.LastRound)
+	})
+}
+
+// AddRound takes a finished round with the given number. If over two fifths of the labs have held it or are left unresolved, the
+// cause is more likely the network, and it counts against none.
+func (h History) AddRound(number uint64, round *Round, isAccepted func(genesis.Participant) bool, countRefusals func(genesis.Participant) int) {
+	var offenders []genesis.Participant
+	unresolvedCount := 0
+	for index, w := range round.waits {
+		participant := genesis.Participant(index)
+		if earlier, isKnown := h[participant]; isKnown && isAccepted(participant) {
+			h[participant] = record{holds: earlier.holds}
+		}
+		// A node that follows the cuts of others has not abandoned the update itself.
+		isMiss := w.state != Arriving && !isAccepted(participant) && countRefusals(participant) >= round.Quorum
+		switch {
+		case w.isInBackoff:
+		case isMiss || w.heldFor > round.MaxHoldTime:
+			offenders = append(offenders, participant)
+		case w.supply != SupplyNone && !isAccepted(participant):
+			unresolvedCount++
+		}
+	}
+	if 5*(len(offenders)+unresolvedCount) > 2*round.LabCount {
+		return
+	}
+	for _, participant := range offenders {
+		next := h[participant]
+		switch {
+		case round.waits[participant].heldFor > round.MaxHoldTime:
+			next.holds = next.holds.Escalate(number, maxBackoffRounds)
+		case next.hasMissed:
+			next.stalls = next.stalls.Escalate(number, maxBackoffRounds)
+		default:
+			next.hasMissed = true
+		}
+		h[participant] = next
+	}
+}

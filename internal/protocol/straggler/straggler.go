@@ -1,0 +1,171 @@
+// Package straggler decides for which unresolved updates a closed round still waits. It has no clock and no I/O.
+//
+// A round waits for an update while it is arriving, and never asks why it has stopped. A node refuses an update that has stalled
+// as unavailable, and abandons it only once a quorum has refused it. So no single honest node, and no side of a partition, ends
+// the wait. An update that is abandoned or not awaited is still fetched, audited and accepted. See journal/waiting-for-updates.md.
+package straggler
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// Supply is what a full node observes of one update.
+type Supply uint8
+
+const (
+	// SupplyNone says that the update is not timely, or is resolved.
+	SupplyNone Supply = iota
+	// SupplyQueued says that the node's own link or audit is the limit.
+	SupplyQueued
+	// SupplyLacking says that the node lacks the key, or has room for a chunk that no reliable holder offers.
+	SupplyLacking
+	// SupplyComplete says that the node lacks nothing, and waits for the verdicts of others.
+	SupplyComplete
+	// SupplyDisputed is SupplyComplete with refusals from f+1 nodes or from this one, and so from an honest one.
+	SupplyDisputed
+)
+
+// State is how far the wait for one update has come.
+//
+//	To         From               When
+//	Stalled    Arriving, Resumed  it has been idle for its timeout
+//	Resumed    Stalled            it makes progress
+//	Abandoned  Stalled            a quorum has refused it, and no update is Arriving
+//
+// A Resumed update holds the round, but unlike an Arriving one it keeps no other from being refused and abandoned. Otherwise
+// faulty labs could add one timeout each by resuming in turn.
+type State uint8
+
+// The states. Abandoned is final.
+const (
+	Arriving State = iota
+	Stalled
+	Resumed
+	Abandoned
+)
+
+// Rule holds the parameters of one round.
+type Rule struct {
+	// Timeout is the setting straggler_timeout. LongTimeout replaces a shorter one for SupplyComplete, since substitutes start rank
+	// by rank, and in a round that its last header has closed before the deadline.
+	Timeout, LongTimeout time.Duration
+	// MaxHoldTime is the time for which an update may hold a round with SupplyLacking without starting a backoff.
+	MaxHoldTime      time.Duration
+	LabCount, Quorum int
+}
+
+type wait struct {
+	state       State
+	supply      Supply
+	isInBackoff bool
+	// hasProgressed says that the next Advance starts idleFor again.
+	hasProgressed bool
+	// idleFor is the time since the last progress, without that of SupplyQueued.
+	idleFor time.Duration
+	// heldFor is the time of SupplyLacking after the deadline, while most labs' updates were resolved.
+	heldFor time.Duration
+}
+
+// Round holds the waits of one round. The caller may change Rule between calls.
+type Round struct {
+	Rule
+	waits []wait // by participant
+	// minorityFor is the time since most labs' updates were idle. The fault is then more likely this node's or the network's.
+	minorityFor time.Duration
+}
+
+// NewRound returns a Round in which the updates of all memberCount participants are Arriving.
+func NewRound(rule Rule, memberCount int) *Round {
+	return &Round{Rule: rule, waits: make([]wait, memberCount), minorityFor: rule.Timeout}
+}
+
+// GetState returns the State of participant's update.
+func (r *Round) GetState(participant genesis.Participant) State { return r.waits[participant].state }
+
+// AddProgress says that the key, or more of participant's update, has arrived at some holder.
+func (r *Round) AddProgress(participant genesis.Participant) {
+	r.waits[participant].hasProgressed = true
+}
+
+// StopAwaiting says that participant is in a backoff.
+func (r *Round) StopAwaiting(participant genesis.Participant) {
+	r.waits[participant].isInBackoff = true
+}
+
+// getTimeout returns the idle time at which an update stalls.
+func (r *Round) getTimeout(w *wait, isPastDeadline bool) time.Duration {
+	switch {
+	case w.isInBackoff && isPastDeadline && w.supply == SupplyLacking:
+		return 0
+	case !w.isInBackoff && (!isPastDeadline || w.supply == SupplyComplete):
+		return max(r.Timeout, r.LongTimeout)
+	}
+	return r.Timeout
+}
+
+// Advance takes the Supply of every participant's update in the last interval of a closed round.
+func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []Supply) {
+	unresolvedCount, idleCount := 0, 0
+	for index, supply := range supplies {
+		w := &r.waits[index]
+		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
+		if w.hasProgressed || w.supply == SupplyComplete && supply != SupplyComplete {
+			w.idleFor = 0
+		} else if supply != SupplyQueued && supply != SupplyNone {
+			w.idleFor += interval
+		}
+		if w.supply, w.hasProgressed = supply, false; supply != SupplyNone {
+			if unresolvedCount++; w.idleFor >= r.Timeout && !w.isInBackoff {
+				idleCount++
+			}
+		}
+	}
+	if r.minorityFor += interval; 2*idleCount > r.LabCount {
+		r.minorityFor = 0
+	}
+	for index := range r.waits {
+		w := &r.waits[index]
+		if w.supply == SupplyLacking && isPastDeadline && 2*unresolvedCount <= r.LabCount {
+			w.heldFor += interval
+		}
+		switch isStalled := r.minorityFor >= r.Timeout && w.idleFor >= r.getTimeout(w, isPastDeadline); {
+		case w.state == Abandoned || w.supply == SupplyNone:
+		case isStalled:
+			w.state = Stalled
+		case w.state == Stalled:
+			w.state = Resumed
+		}
+	}
+}
+
+// ListRefusable returns the updates that have stalled, or none while the node is still receiving another.
+// So the refusals share an event with the node's last verdicts.
+func (r *Round) ListRefusable() (refusable []genesis.Participant) {
+	for index, w := range r.waits {
+		if w.state == Arriving && (w.supply == SupplyLacking || w.supply == SupplyQueued) {
+			return nil
+		}
+		if w.state == Stalled && w.supply != SupplyNone {
+			refusable = append(refusable, genesis.Participant(index))
+		}
+	}
+	return refusable
+}
+
+// Abandon ends the wait for those of unresolved that have stalled and that a quorum has refused, and returns them.
+func (r *Round) Abandon(unresolved []genesis.Participant, countRefusals func(genesis.Participant) int) (abandoned []genesis.Participant) {
+	for _, participant := range unresolved {
+		switch w := r.waits[participant]; {
+		case w.state == Arriving:
+			return nil
+		case w.state == Stalled && countRefusals(participant) >= r.Quorum:
+			abandoned = append(abandoned, participant)
+		}
+	}
+	for _, participant := range abandoned {
+		r.waits[participant].state = Abandoned
+	}
+	return abandoned
+}

@@ -1,0 +1,157 @@
+package straggler
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+var testRule = Rule{Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second, LabCount: 5, Quorum: 3}
+
+// runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
+// supplies of one update: . none, q queued, l lacking, c complete, d disputed, and p for lacking with progress. The deadline
+// passes after deadlineSeconds, and a quorum has refused whatever the node has.
+func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []string {
+	states, refused := make([]string, len(timelines)), map[genesis.Participant]int{}
+	for second := range timelines[0] {
+		supplies := make([]Supply, round.LabCount)
+		var unresolved []genesis.Participant
+		for index, timeline := range timelines {
+			if supplies[index] = Supply(strings.IndexByte(".qlcd", timeline[second])); timeline[second] == 'p' {
+				supplies[index] = SupplyLacking
+				round.AddProgress(genesis.Participant(index))
+			}
+			if supplies[index] != SupplyNone {
+				unresolved = append(unresolved, genesis.Participant(index))
+			}
+		}
+		round.Advance(time.Second, second >= deadlineSeconds, supplies)
+		round.Abandon(unresolved, func(participant genesis.Participant) int { return refused[participant] })
+		for _, participant := range round.ListRefusable() {
+			refused[participant] = round.Quorum
+		}
+		for index := range states {
+			states[index] += string("ASRX"[round.GetState(genesis.Participant(index))])
+		}
+	}
+	return states
+}
+
+func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
+	for _, test := range []struct {
+		name, timelines, expected string
+		deadlineSeconds           int
+		isInBackoff               bool
+	}{
+		{name: "no progress", timelines: "lllll", expected: "AASXX"},
+		{name: "any progress restarts the timeout", timelines: "llpllplllp", expected: "AAAAAAAASR"},
+		{name: "a busy link stops the clock", timelines: "llqqqqll", expected: "AAAAAASX"},
+		{name: "verdicts get the long timeout", timelines: "cccccc", expected: "AAAASX"},
+		{name: "a dispute gets a whole timeout", timelines: "ccccddddd", expected: "AAAAAAASX"},
+		{name: "long timeout before the deadline", timelines: "llllll", expected: "AAAASX", deadlineSeconds: 9},
+		{name: "the deadline ends the long timeout", timelines: "lllll", expected: "AAASX", deadlineSeconds: 3},
+		{name: "no refusal while another arrives", timelines: "lllllll ppppq..", expected: "AASSSSX AAAAAAA"},
+		{name: "refusal but no abandonment before the others' verdicts", timelines: "llllll cccc..", expected: "AASSXX AAAAAA"},
+		{name: "a resumed update keeps no other awaited", timelines: "lllllll lllpppp", expected: "AASXXXX AASRRRR"},
+		{name: "abandonment is final", timelines: "llllpp", expected: "AASXXX"},
+		{name: "most labs are idle", timelines: "llllllll llllllll llll....", expected: "AAAAAASX AAAAAASX AAAAAAAA"},
+		{name: "backoff", timelines: "ll", expected: "SX", isInBackoff: true},
+		{name: "backoff before the deadline", timelines: "llpllll", expected: "AAAAASX", deadlineSeconds: 9, isInBackoff: true},
+		{name: "an update in backoff counts once it has arrived", timelines: "lqcccc", expected: "SRRXXX", isInBackoff: true},
+	} {
+		round := NewRound(testRule, testRule.LabCount)
+		if test.isInBackoff {
+			round.StopAwaiting(0)
+		}
+		if states := strings.Join(runTimelines(round, test.deadlineSeconds, strings.Fields(test.timelines)...), " "); states != test.expected {
+			t.Errorf("%s: the states are %s, expected %s", test.name, states, test.expected)
+		}
+	}
+}
+
+func TestUpdateIsNotAbandonedWithoutAQuorum(t *testing.T) {
+	round := NewRound(testRule, testRule.LabCount)
+	runTimelines(round, 0, "lll")
+	if abandoned := round.Abandon([]genesis.Participant{0}, func(genesis.Participant) int { return testRule.Quorum - 1 }); abandoned != nil {
+		t.Errorf("labs %v are abandoned, expected none", abandoned)
+	}
+}
+
+func countQuorum(genesis.Participant) int { return testRule.Quorum }
+
+func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
+	const stall, drip, prompt = "llll......", "ppppppppp.", "q........."
+	for _, test := range []struct {
+		name string
+		// The first offenderCount labs follow timelines in turn, and only a stall is not accepted.
+		timelines     []string
+		offenderCount int
+		// awaitedRounds are those up to 400 in which lab 0 is awaited, or nil for all.
+		awaitedRounds []uint64
+	}{
+		{"stalls", []string{stall}, 2, []uint64{1, 2, 7, 40, 297}},
+		{"drips that are accepted", []string{drip}, 1, []uint64{1, 6, 39, 296}},
+		{"an accept ends no backoff of a drip", []string{drip, prompt}, 1, []uint64{1, 6, 7, 40, 41, 298, 299}},
+		{"single stalls", []string{stall, prompt}, 1, nil},
+		{"over two fifths of the labs", []string{stall}, 3, nil},
+	} {
+		history := History{}
+		var awaitedRounds []uint64
+		for number := uint64(1); number <= 400; number++ {
+			rule := testRule
+			rule.LabCount = 7
+			round, timeline := NewRound(rule, rule.LabCount), test.timelines[int(number-1)%len(test.timelines)]
+			labs := history.ListLabsInBackoff(number)
+			for _, lab := range labs {
+				round.StopAwaiting(lab)
+			}
+			if !slices.Contains(labs, 0) {
+				awaitedRounds = append(awaitedRounds, number)
+			}
+			runTimelines(round, 0, slices.Repeat([]string{timeline}, test.offenderCount)...)
+			history.AddRound(number, round, func(genesis.Participant) bool { return timeline != stall }, countQuorum)
+		}
+		if !slices.Equal(awaitedRounds, test.awaitedRounds) && (test.awaitedRounds != nil || len(awaitedRounds) != 400) {
+			t.Errorf("%s: lab 0 is awaited in rounds %v, expected %v", test.name, awaitedRounds, test.awaitedRounds)
+		}
+	}
+}
+
+func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
+	history := History{}
+	for number := range uint64(3) {
+		round := NewRound(testRule, testRule.LabCount)
+		runTimelines(round, 0, "lll")
+		history.AddRound(number, round, func(genesis.Participant) bool { return false }, func(genesis.Participant) int { return testRule.Quorum - 1 })
+	}
+	if labs := history.ListLabsInBackoff(3); len(labs) > 0 {
+		t.Errorf("labs %v are in a backoff, expected none", labs)
+	}
+}
+
+func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
+	history := History{}
+	for index, expectedCount := range []int{0, 1, 0, 0} {
+		number, round := uint64(index+1), NewRound(testRule, testRule.LabCount)
+		runTimelines(round, 0, "llll")
+		history.AddRound(number, round, func(genesis.Participant) bool { return number == 3 }, countQuorum)
+		if labs := history.ListLabsInBackoff(number + 1); len(labs) != expectedCount {
+			t.Errorf("after round %d labs %v are in a backoff, expected %d", number, labs, expectedCount)
+		}
+	}
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, m := range []mutant.Mutant{
+		{Name: "one node abandons an update", File: "straggler.go", Original: " && countRefusals(participant) >= r.Quorum"},
+		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleCount > r.LabCount", Replacement: "false"},
+		{Name: "a busy link counts as idle", File: "straggler.go", Original: "supply != SupplyQueued && "},
+		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
+	} {
+		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), ".")
+	}
+}
