@@ -407,6 +407,7 @@ components:
               model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate and until the round's model is certified.}
               unmoved_reason: {type: string, description: Why `model_moved` is false. Absent while the round may still move the model.}
               clip_factor: {type: number, description: The share of the norm that the aggregate kept. Only for the last finalized round.}
+              clip_warning: {type: string, description: The likely cause of a `clip_factor` below 0.8.}
               undone: {type: boolean, description: Present if a rollback has removed the round from the model.}
         version: {type: string, description: The node's release.}
         protocol_version: {type: integer, description: The newest that the node's program has.}

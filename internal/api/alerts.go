@@ -14,9 +14,6 @@ import (
 // maxNamedPeers bounds the peers that one alert names. Status.WaitingFor and Status.DialErrors are complete.
 const maxNamedPeers = 10
 
-// minClipFactor is the share of its norm below which a clipped update causes an alert.
-const minClipFactor = 0.8
-
 // listAlerts returns what needs an operator's attention, most urgent first.
 func listAlerts(status Status, config *genesis.Config) []string {
 	const waitingFormat = "Waiting for these full nodes:%s"
@@ -154,9 +151,8 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 			last.Round, last.RejectedCount, last.RejectedCount+last.AcceptedCount))
 	}
 	for _, round := range rounds {
-		if round.ClipFactor > 0 && round.ClipFactor < minClipFactor {
-			alerts = append(alerts, fmt.Sprintf("Round %d clipped this lab's update to %.0f%% of its norm. If the lab has more compute than its weight says, "+
-				"`jinhollow roster weights` proposes new weights.", round.Round, 100*round.ClipFactor))
+		if round.ClipWarning != "" {
+			alerts = append(alerts, round.ClipWarning)
 		}
 	}
 	if last.UnmovedReason != "" {

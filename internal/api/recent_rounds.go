@@ -43,6 +43,8 @@ type RecentRound struct {
 	Undone bool `json:"undone,omitempty"`
 	// ClipFactor is the share of the update's norm that the aggregate kept. Only the last finalized round has it.
 	ClipFactor float64 `json:"clip_factor,omitempty"`
+	// ClipWarning says why ClipFactor is below minClipFactor, if it is.
+	ClipWarning string `json:"clip_warning,omitempty"`
 
 	// participant is the lab's number in Round. A lab that was removed and added again has had two.
 	participant genesis.Participant
@@ -167,6 +169,7 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 			for _, contribution := range contributions {
 				if contribution.Participant == *participant {
 					rounds[len(rounds)-1].ClipFactor = contribution.ClipFactor
+					rounds[len(rounds)-1].ClipWarning = explainClipping(round, contribution, contributions)
 				}
 			}
 		}

@@ -84,7 +84,7 @@ def read_default_text() -> bytes:
 
 
 class Corpus:
-    """A text, cut into documents. Every 20th is held out, and each lab's shard is a contiguous range of the rest."""
+    """A text, cut into documents. Every 20th is held out."""
 
     def __init__(self, path: Path, recipe: Recipe) -> None:
         tokens = torch.frombuffer(bytearray(path.read_bytes()), dtype=torch.uint8)
@@ -95,9 +95,10 @@ class Corpus:
         self._training_tokens = documents[~is_held_out].flatten()
         self._held_out_tokens = documents[is_held_out].flatten()
         self._recipe = recipe
+        self.training_sequences = self._training_tokens.unfold(0, recipe.context_length + 1, 1)
 
     def sample_batch(self, lab_index: int, lab_count: int, generator: torch.Generator) -> torch.Tensor:
-        """Return a random batch from one lab's shard."""
+        """Return a random batch from one of `lab_count` contiguous ranges of the text."""
         shard = self._training_tokens.tensor_split(lab_count)[lab_index]
         sequences = shard.unfold(0, self._recipe.context_length + 1, 1)
         return sequences[torch.randint(len(sequences), (self._recipe.batch_size,), generator=generator)]

@@ -52,8 +52,7 @@ def train_network(text_file: Path, lab_count: int, round_count: int, directory: 
         trainers = {}
         for lab_index, node in enumerate(nodes):
             log_file = directory / f"trainer-{lab_index}.log"
-            lab_arguments = [*arguments, f"--lab-index={lab_index}", f"--lab-count={lab_count}"]
-            trainers[log_file] = stack.enter_context(start_trainer(node, lab_arguments, log_file))
+            trainers[log_file] = stack.enter_context(start_trainer(node, arguments, log_file))
             stack.callback(trainers[log_file].terminate)
         client = nodes[0].create_client()
         round_number = 0

@@ -1,7 +1,9 @@
-"""One lab's trainer: a plain PyTorch loop, plus the four lines marked "# Jinhollow"."""
+"""One lab's trainer: a plain PyTorch loop, plus the five lines marked "# Jinhollow"."""
 
 import argparse
+from itertools import islice
 from pathlib import Path
+from typing import Any
 
 import torch
 from gpt import GPT, Corpus, Recipe
@@ -11,20 +13,22 @@ import jinhollow  # Jinhollow
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--text", type=Path, required=True)
 parser.add_argument("--recipe", type=Path, required=True)
-parser.add_argument("--lab-index", type=int, required=True)
-parser.add_argument("--lab-count", type=int, required=True)
 parser.add_argument("--rounds", type=int, required=True)
 arguments = parser.parse_args()
 
 recipe = Recipe.decode(arguments.recipe.read_bytes())
 corpus = Corpus(arguments.text, recipe)
-generator = torch.Generator().manual_seed(arguments.lab_index)
+sequences: Any = corpus.training_sequences
+sequences = jinhollow.RoundDataset(sequences)  # Jinhollow
 model = GPT(recipe).to("cuda" if torch.cuda.is_available() else "cpu")
 optimizer = torch.optim.AdamW(model.parameters(), lr=recipe.learning_rate)
-lab = jinhollow.Lab(model, optimizer, steps_per_round=recipe.steps_per_round, recipe=recipe.encode())  # Jinhollow
+step_count = recipe.steps_per_round
+lab = jinhollow.Lab(
+    model, optimizer, dataset=sequences, steps_per_round=step_count, recipe=recipe.encode()
+)  # Jinhollow
 
-for _ in range(arguments.rounds * recipe.steps_per_round):
-    loss = model(corpus.sample_batch(arguments.lab_index, arguments.lab_count, generator))
+for batch in islice(torch.utils.data.DataLoader(sequences, recipe.batch_size), arguments.rounds * step_count):
+    loss = model(batch)
     lab.record_loss(loss)  # Jinhollow
     optimizer.zero_grad()
     loss.backward()

@@ -36,7 +36,6 @@ def load_sequences(arguments: argparse.Namespace) -> torch.Tensor:
 
 def main() -> None:
     arguments = parse_arguments()
-    # In a distributed job this creates the process group, which get_shard needs.
     options = transformers.TrainingArguments(
         arguments.output_directory,
         max_steps=arguments.steps,
@@ -49,8 +48,6 @@ def main() -> None:
     )
     sequences = load_sequences(arguments)
     held_out, sequences = sequences[:HELD_OUT_SEQUENCES], sequences[HELD_OUT_SEQUENCES:]
-    if not arguments.own_text:
-        sequences = jinhollow.get_shard().select_items(sequences)
 
     def evaluate_model(model: torch.nn.Module, round_number: int) -> float:
         batches = held_out.to(options.device).split(arguments.batch_size)
@@ -61,8 +58,9 @@ def main() -> None:
     # In bfloat16, steps at a small learning rate would round to zero.
     model = transformers.AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32)
     dataset: Any = [{"input_ids": sequence, "labels": sequence} for sequence in sequences]
-    trainer = transformers.Trainer(model, options, train_dataset=dataset)
-    trainer.add_callback(LabCallback(evaluate=evaluate_model))
+    share = None if arguments.own_text else jinhollow.RoundDataset(dataset)
+    trainer = transformers.Trainer(model, options, train_dataset=share or dataset)
+    trainer.add_callback(LabCallback(dataset=share, evaluate=evaluate_model))
     trainer.train()
 
 

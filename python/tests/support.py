@@ -1,6 +1,7 @@
 """A small training task, and helpers that run one lab per thread."""
 
 import threading
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -109,6 +110,14 @@ def run_labs(nodes: Sequence[Node], train_lab: Callable[[jinhollow.Client, int],
     """Call train_lab(client, lab_index) for all nodes concurrently."""
     futures = [start_thread(train_lab, node.create_client(), lab_index) for lab_index, node in enumerate(nodes)]
     return [future.result(TIMEOUT_SECONDS) for future in futures]
+
+
+def wait_for_download(lab: jinhollow.Lab, round_number: int) -> None:
+    """Wait until the next step of `lab` can load round `round_number`."""
+    deadline, synchronizer = time.monotonic() + TIMEOUT_SECONDS, lab._leader.synchronizer
+    while (view := synchronizer.view).round.number < round_number:
+        assert time.monotonic() < deadline
+        synchronizer.wait_for_change(view, 1)
 
 
 def get_weights(client: jinhollow.Client, round_number: int) -> dict[str, torch.Tensor]:

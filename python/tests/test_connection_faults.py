@@ -85,7 +85,7 @@ def test_outage_during_first_download_does_not_count_as_upload_time(start_networ
     node = start_network(INITIAL, round_seconds=20)[0]
     lab = Job().open_lab(OutageClient(node.api_url, node.api_token))
     lab.abort()
-    assert 0 < lab._leader.synchronizer._upload_seconds < OutageClient.OUTAGE_SECONDS
+    assert 0 < lab._leader.synchronizer._upload_estimate._seconds < OutageClient.OUTAGE_SECONDS
 
 
 class SlowUploadClient(jinhollow.Client):
@@ -102,47 +102,7 @@ def test_late_upload_gives_its_duration(start_network: StartNetwork) -> None:
     node, job = start_network(INITIAL)[0], Job()
     with job.open_lab(SlowUploadClient(node.api_url, node.api_token), close_timeout=0) as lab:
         job.run_steps(5)
-    assert lab._leader.synchronizer._upload_seconds >= SlowUploadClient.UPLOAD_SECONDS
-
-
-class StallingClient(SlowUploadClient):
-    """Is slow only after round 1."""
-
-    def publish_update(self, round_number: int, update: Body) -> str:
-        return (SlowUploadClient if round_number > 1 else jinhollow.Client).publish_update(self, round_number, update)
-
-
-def test_one_late_upload_after_timely_one_at_most_doubles_estimate(start_network: StartNetwork) -> None:
-    nodes, job = start_network(INITIAL), Job()
-    others = start_round(nodes[:3], 1)
-    with job.open_lab(StallingClient(nodes[3].api_url, nodes[3].api_token), steps_per_round=5, close_timeout=0) as lab:
-        job.run_steps(5)
-        timely_seconds = lab._leader.synchronizer._upload_seconds
-        job.run_steps(2)
-    others.result(TIMEOUT_SECONDS)
-    assert lab.published_round == 2
-    assert timely_seconds <= lab._leader.synchronizer._upload_seconds <= 2 * timely_seconds
-
-
-def test_late_first_upload_without_overlap_at_most_doubles_estimate(start_network: StartNetwork) -> None:
-    node, job = start_network(INITIAL)[0], Job()
-    with job.open_lab(SlowUploadClient(node.api_url, node.api_token), overlap=False, close_timeout=0) as lab:
-        lab._leader.synchronizer._upload_seconds = 0.01  # The measured value depends on the machine's load.
-        job.run_steps(5)
-    assert lab._leader.synchronizer._upload_seconds == 0.02
-
-
-class SlowDownloadClient(jinhollow.Client):
-    def open_model(self, *arguments: Any) -> AbstractContextManager[Any]:
-        time.sleep(1)
-        return super().open_model(*arguments)
-
-
-def test_first_upload_is_assumed_slower_than_download(start_network: StartNetwork) -> None:
-    node = start_network(INITIAL)[0]
-    lab = Job().open_lab(SlowDownloadClient(node.api_url, node.api_token))
-    lab.abort()
-    assert lab._leader.synchronizer._upload_seconds >= 10
+    assert lab._leader.synchronizer._upload_estimate._seconds >= SlowUploadClient.UPLOAD_SECONDS
 
 
 def test_only_repeated_failure_delays_retry() -> None:

@@ -15,7 +15,15 @@ import pytest
 import torch
 from localnet import Node
 from regression import INITIAL, Job
-from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, get_weights, run_labs, start_thread
+from support import (
+    TIMEOUT_SECONDS,
+    StartNetwork,
+    flatten_weights,
+    get_weights,
+    run_labs,
+    start_thread,
+    wait_for_download,
+)
 from test_lifecycle import wait_until
 
 import jinhollow
@@ -120,7 +128,7 @@ def test_close_without_node_keeps_its_timeout_and_warns(
 ) -> None:
     nodes = start_network(INITIAL, round_seconds=3600)
     job, lab = train_first_round(nodes, close_timeout=2.5)
-    monkeypatch.setattr("jinhollow.leader._UPLOAD_STALL_SECONDS", 1, raising=False)
+    monkeypatch.setattr("jinhollow.schedule._UPLOAD_STALL_SECONDS", 1)
     os.kill(nodes[-1].pid, signal.SIGKILL)
     wait_until(lambda: "is unavailable" in caplog.text)
     caplog.clear()
@@ -129,26 +137,6 @@ def test_close_without_node_keeps_its_timeout_and_warns(
     assert lab.has_certified_weights and holds_model(job, nodes[0].create_client(), 1)
     assert ("the node has not taken it" if step_count else "without the node's confirmation") in caplog.text
     assert [result.round for result in lab.results] == [1]
-
-
-def test_close_measures_deadline_from_its_own_update(
-    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("jinhollow.leader._SHORT_CLOSE_SECONDS", 0)
-    nodes, job = start_network(INITIAL), Job()
-    lab = job.open_lab(nodes[3].create_client(), steps_per_round=STEP_COUNT, overlap=True)
-    job.run_steps(STEP_COUNT + 3)
-    closing = start_thread(lab.close)
-    wait_until(lambda: lab._leader._state.name != "TRAINING")
-    lab._leader._close_time -= 100  # As if round 1 ended 100 s after the call of close().
-    lab._leader._snapshot_time -= 100
-    start_round(nodes[:3], 1).result(TIMEOUT_SECONDS)
-    wait_until(lambda: (status := nodes[3].create_client().get_status()).round == 2 and status.published)
-    with pytest.raises(TimeoutError):
-        closing.result(2)
-    start_round(nodes[:3], 2)
-    closing.result(TIMEOUT_SECONDS)
-    assert holds_model(job, nodes[0].create_client(), 2)
 
 
 def test_results_cover_outage_of_node(start_network: StartNetwork) -> None:
@@ -209,20 +197,6 @@ def test_start_waits_until_node_is_current(start_network: StartNetwork) -> None:
     assert holds_model(job, nodes[0].create_client(), 1)
 
 
-def test_close_after_published_update_ends_without_node(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("jinhollow.leader._NEAR_DEADLINE_SECONDS", 0.5)
-    node, job = start_network(INITIAL)[0], Job()
-    lab = job.open_lab(node.create_client(), steps_per_round=STEP_COUNT, overlap=True)
-    job.run_steps(STEP_COUNT)
-    wait_until(lambda: node.create_client().get_status().published)
-    os.kill(node.pid, signal.SIGKILL)
-    lab._leader._round.period_seconds = 1  # The network's period is long, so that the update is timely on any machine.
-    start_thread(lab.close).result(60)
-    assert "closing before the round of the last update has ended" in caplog.text
-
-
 def test_overlapped_steps_on_undone_model_are_dropped(
     start_network: StartNetwork, binary: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -235,12 +209,12 @@ def test_overlapped_steps_on_undone_model_are_dropped(
     wait_until_agreed(nodes)
     job.run_steps(STEP_COUNT + 2)
     start_round(nodes[:3], 2).result(TIMEOUT_SECONDS)
-    assert lab._leader.synchronizer.wait_for_round(2, TIMEOUT_SECONDS)
+    wait_for_download(lab, 3)
     job.run_steps(1)
     assert lab.round == 3 and holds_model(job, client, 0) and "dropping 3 steps" in caplog.text
     job.run_steps(STEP_COUNT + 2)
     start_round(nodes[:3], 3).result(TIMEOUT_SECONDS)
-    assert lab._leader.synchronizer.wait_for_round(3, TIMEOUT_SECONDS)
+    wait_for_download(lab, 4)
     job.run_steps(1)
     lab.abort()
     assert lab.round == 4 and not holds_model(job, client, 3), "the steps after the rollback overlap again"
@@ -254,7 +228,7 @@ def test_rollback_to_base_model_drops_work_of_its_round(start_network: StartNetw
     start_round(nodes[:3], 2)
     job.run_steps(STEP_COUNT)
     lab.abort()
-    assert lab.round == 3 and holds_model(job, nodes[3].create_client(), 1) and lab._leader._carried is None
+    assert lab.round == 3 and holds_model(job, nodes[3].create_client(), 1) and lab._leader._backup is None
 
 
 class UnknownRollbackClient(jinhollow.Client):

@@ -19,7 +19,7 @@ def test_example_is_plain_loop_plus_at_most_five_lines(tmp_path: Path) -> None:
     (tmp_path / "plain.py").write_text("\n".join(plain_lines))
     (tmp_path / "recipe.json").write_bytes(Recipe(steps_per_round=2).encode())
 
-    arguments = [f"--text={subprocess.__file__}", "--recipe=recipe.json", "--lab-index=0", "--lab-count=1"]
+    arguments = [f"--text={subprocess.__file__}", "--recipe=recipe.json"]
     output = subprocess.check_output([sys.executable, "plain.py", *arguments, "--rounds=1"], cwd=tmp_path, text=True)
     assert output.startswith("held-out loss")
 

@@ -19,6 +19,7 @@ from pretrained import create_language_model, export_directory
 from ranks import start_ranks
 from regression import INITIAL, Job, compute_loss, evaluate_model, evaluate_round
 from support import STEP_COUNT, StartNetwork, flatten_weights, run_labs, start_thread
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from test_end_states import approve_change, start_round, wait_until_agreed
 from test_stacks import run_script
 from torch import nn
@@ -298,3 +299,86 @@ def test_other_configuration_or_tokenizer_is_refused(start_network: StartNetwork
         open_lab(node, load_model(directory), model_directory=other)
     with pytest.raises(subprocess.CalledProcessError, match="exit status 2"):
         export_directory(binary, node, other)
+
+
+def evaluate_with_names(model: RegressionModule, _: int) -> dict[str, Any]:
+    return {"loss": evaluate_model(model.model), "accuracy": torch.tensor(0.25)}
+
+
+class TrainerModule(RegressionModule):
+    def forward(self, item: torch.Tensor) -> dict[str, torch.Tensor]:
+        return {"loss": compute_loss(self.model)}
+
+
+def train_with_tensorboard(stack: str) -> None:
+    options, items = {"evaluate": evaluate_with_names, "steps_per_round": 5}, [{"item": item} for item in range(80)]
+    if stack == "trainer":
+        arguments = transformers.TrainingArguments("logs", max_steps=10, report_to="tensorboard", use_cpu=True)
+        callbacks = [jinhollow.huggingface.LabCallback(**options)]
+        transformers.Trainer(TrainerModule(), arguments, train_dataset=items, callbacks=callbacks).train()
+    else:
+        lightning.Trainer(
+            accelerator="cpu",
+            max_steps=10,
+            limit_val_batches=0,
+            callbacks=[jinhollow.lightning.LabCallback(**options)],
+            logger=lightning.pytorch.loggers.TensorBoardLogger("logs"),
+        ).fit(TrainerModule(), torch.utils.data.DataLoader(items))
+
+
+@pytest.mark.parametrize(("stack", "prefix"), [("trainer", "train/"), ("lightning", "")])
+def test_metrics_and_outcomes_reach_tensorboard(
+    start_network: StartNetwork, tmp_path: Path, stack: str, prefix: str
+) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        with (job := Job(seed)).open_lab(client, steps_per_round=5):
+            job.run_steps(10)
+
+    nodes = start_network(INITIAL)
+    with start_ranks(nodes[0], tmp_path, 1, train_with_tensorboard, stack) as wait_for_ranks:
+        run_labs(nodes[1:], train_lab)
+        wait_for_ranks()
+    events = EventAccumulator(str(next(tmp_path.glob("logs/**/events.*")).parent)).Reload()
+    client, names = nodes[0].create_client(), ("certified/loss", "certified/accuracy", "round/number", "round/accepted")
+    losses = pytest.approx([evaluate_round(client, round_number) for round_number in range(3)])
+    actual = [[event.value for event in events.Scalars(prefix + name)] for name in names]
+    assert actual == [losses, [0.25] * 3, [1, 2], [1, 1]]
+    assert [entry["validation_loss"] for entry in client.get_json("/v1/losses")] == losses
+
+
+def test_lightning_records_loss_without_scale(start_network: StartNetwork) -> None:
+    module, client, losses = RegressionModule(), start_network(INITIAL)[0].create_client(), []
+    lightning.Trainer(
+        accelerator="cpu",
+        max_steps=1,
+        limit_val_batches=0,
+        plugins=[lightning.pytorch.plugins.MixedPrecision("16-mixed", "cpu", torch.amp.GradScaler("cpu", 1024))],
+        callbacks=[
+            jinhollow.lightning.LabCallback(client=client, close_timeout=0),
+            lightning.pytorch.callbacks.LambdaCallback(
+                on_train_batch_end=lambda *values: losses.append(values[2]["loss"])
+            ),
+        ],
+        logger=False,
+        enable_checkpointing=False,
+    ).fit(module, torch.utils.data.DataLoader(range(1)))
+    assert client.get_json("/v1/losses") == [{"round": 1, "training_loss": pytest.approx(float(losses[0]))}]
+
+
+@pytest.mark.quick
+def test_options_that_replace_final_weights_are_refused(tmp_path: Path) -> None:
+    callbacks, items = lightning.pytorch.callbacks, [{"item": 0}]
+    for averager in (callbacks.StochasticWeightAveraging(swa_lrs=0.003), callbacks.WeightAveraging()):
+        options = {"callbacks": [averager, jinhollow.lightning.LabCallback()], "default_root_dir": tmp_path}
+        with pytest.raises(jinhollow.UnsupportedError, match=type(averager).__name__):
+            lightning.Trainer(accelerator="cpu", max_epochs=2, **options).fit(
+                TrainerModule(), torch.utils.data.DataLoader(items)
+            )
+    arguments = transformers.TrainingArguments(
+        tmp_path, eval_strategy="steps", load_best_model_at_end=True, use_cpu=True
+    )
+    callback = jinhollow.huggingface.LabCallback()
+    with pytest.raises(jinhollow.UnsupportedError, match="load_best_model_at_end"):
+        transformers.Trainer(
+            TrainerModule(), arguments, train_dataset=items, eval_dataset=items, callbacks=[callback]
+        ).train()

@@ -34,8 +34,8 @@ class TruncatingClient(jinhollow.Client):
 
 
 def list_base_addresses(trainer: Trainer) -> list[int]:
-    assert trainer.lab._leader and trainer.lab._leader._round
-    return [tensor.data_ptr() for tensor in trainer.lab._leader._round.base.values()]
+    assert trainer.lab._leader
+    return [tensor.data_ptr() for tensor in trainer.lab._leader.base.values()]
 
 
 def test_interrupted_download_never_loads_a_mixed_base(
@@ -50,9 +50,9 @@ def test_interrupted_download_never_loads_a_mixed_base(
     cut_off.run_steps(2 * STEP_COUNT - 1)
     # close() then reaches its timeout only after a download has failed.
     monkeypatch.setattr(
-        cut_off.lab._leader,
+        cut_off.lab._leader.schedule,
         "_get_close_deadline",
-        lambda: math.inf if cut_off.lab._leader.published_round == 2 and client.truncation_count < 2 else -math.inf,
+        lambda: math.inf if cut_off.lab.published_round == 2 and client.truncation_count < 2 else -math.inf,
     )
     cut_off.lab.close()
 

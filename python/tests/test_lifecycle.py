@@ -1,6 +1,5 @@
 """No finished work is dropped needlessly, and reported losses are those of certified models."""
 
-import json
 import math
 import subprocess
 import time
@@ -18,7 +17,6 @@ from torch import nn
 
 import jinhollow
 from jinhollow.client import Body
-from jinhollow.shard import compute_shard
 
 
 class RecordingClient(jinhollow.Client):
@@ -50,7 +48,7 @@ def test_close_publishes_steps_of_short_job(start_network: StartNetwork) -> None
         job = Job(seed)
         with job.open_lab(client) as lab:
             job.run_steps(20)
-        assert lab.has_certified_weights
+        assert lab.has_certified_weights and lab.close() is True
         return job.model
 
     nodes = start_network(INITIAL)
@@ -67,7 +65,7 @@ def test_single_lab_keeps_own_weights_and_restarts_without_blocking(
         with job.open_lab(client, close_timeout=0.1) as lab:
             job.run_steps(50)
             trained = flatten_weights(job.model)
-        assert torch.equal(flatten_weights(job.model), trained)
+        assert torch.equal(flatten_weights(job.model), trained) and lab.close() is False
         assert (lab.round, lab.has_certified_weights, client.get_status().published) == (1, False, True)
     assert caplog.text.count("keeps this lab's own weights") == 2
     assert "50 steps that are not published" in caplog.text
@@ -128,39 +126,19 @@ def test_evaluate_gets_each_certified_model(start_network: StartNetwork, overlap
     assert reported == pytest.approx([evaluate_round(client, round_number) for round_number in range(4)])
 
 
-class HeldClient(jinhollow.Client):
-    """Gets the answers that a node gives near the deadline: first none in time, and then one that it has held."""
-
-    has_timed_out = False
-
-    def _send(self, method: str, path: str, *arguments: Any, **options: Any) -> bytes:
-        response = super()._send(method, path, *arguments, **options)
-        if not path.endswith("/update"):
-            return response
-        if not self.has_timed_out:
-            self.has_timed_out = True
-            raise jinhollow.ApiError(503, "unavailable", "the outcome is not known yet")
-        time.sleep(3)
-        return json.dumps(json.loads(response) | {"held_seconds": 3}).encode()
-
-
-def test_held_answer_is_repeated_and_does_not_count_as_upload_time(start_network: StartNetwork) -> None:
-    node, job = start_network(INITIAL)[0], Job()
-    with job.open_lab(HeldClient(node.api_url, node.api_token), close_timeout=0) as lab:
-        job.run_steps(5)
-    synchronizer = lab._leader.synchronizer
-    assert synchronizer.wait_for_round(0, 0).upload_end_time < time.monotonic()
-    assert synchronizer._upload_seconds < 3
-
-
-def test_fast_lab_is_told_of_clipping(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:
+@pytest.mark.parametrize(("step_count", "rate_factor"), [(40, 1), (8, 5)])
+def test_clipped_lab_is_told_the_cause(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, step_count: int, rate_factor: int
+) -> None:
     def train_lab(client: jinhollow.Client, seed: int) -> None:
         job = Job(seed)
+        job.optimizer.param_groups[0]["lr"] *= 1 if seed else rate_factor
         with job.open_lab(client):
-            job.run_steps(40 if seed == 0 else 8)
+            job.run_steps(8 if seed else step_count)
 
     run_labs(start_network(INITIAL), train_lab)
-    assert caplog.text.count("the update was clipped to") == 1
+    (warning,) = (message for message in caplog.messages if "clipped this lab's update" in message)
+    assert ("roster weights" in warning, "learning rate" in warning) == (rate_factor == 1, rate_factor > 1)
 
 
 def test_trainer_waits_when_its_key_is_replaced(
@@ -178,12 +156,6 @@ def test_trainer_waits_when_its_key_is_replaced(
     job.run_steps(2)
     lab.abort()
     assert "restart the node with the new key_file" in caplog.text
-
-
-def test_shards_partition_data_among_members_that_train() -> None:
-    members = [{}, {"removed": True}, {"weight": 0}, {"weight": 8}, {}]
-    shards = [compute_shard(members, participant) for participant in (0, 3, 4)]
-    assert [shard.select_items(list(range(7))) for shard in shards] == [[0, 3, 6], [1, 4], [2, 5]]
 
 
 def test_lab_of_weight_zero_has_no_shard(start_network: StartNetwork) -> None:
@@ -208,15 +180,3 @@ def test_error_in_evaluate_keeps_local_progress(start_network: StartNetwork) -> 
     lab.abort()
     alone.run_steps(step_count)
     assert torch.equal(flatten_weights(job.model), flatten_weights(alone.model))
-
-
-def test_close_of_restarted_trainer_waits_to_publish_its_steps(
-    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("jinhollow.leader._NEAR_DEADLINE_SECONDS", 1)
-    monkeypatch.setattr("jinhollow.leader._SHORT_CLOSE_SECONDS", 0.1)
-    client = RecordingClient(start_network(INITIAL, round_seconds=20)[0])
-    for job in (Job(), Job(seed=1)):
-        with job.open_lab(client):
-            job.run_steps(10)
-    assert list(client.updates) == [1, 2]

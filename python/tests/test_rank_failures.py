@@ -1,11 +1,14 @@
 """No rank of a distributed job waits forever for another."""
 
 import copy
+import datetime
+import time
 from pathlib import Path
 
 import pytest
 import safetensors.torch
 import torch
+from localnet import Node
 from ranks import start_ranks
 from regression import INITIAL, Job, evaluate_model
 from support import StartNetwork
@@ -13,6 +16,7 @@ from torch import distributed, nn
 from torch.distributed import fsdp
 
 import jinhollow
+from jinhollow.control import ControlGroup, select_nccl_interfaces
 from jinhollow.exchange import HostWeights
 
 
@@ -79,3 +83,68 @@ def test_every_rank_gets_buffer_that_is_listed_as_trained(start_network: StartNe
     safetensors.torch.save_file(initial.state_dict(), path)
     with start_ranks(start_network(path)[0], tmp_path, 2, load_sharded_buffer) as wait_for_ranks:
         assert [torch.equal(buffer, initial.projection) for buffer in wait_for_ranks()] == [True, True]
+
+
+def fail_in_sharded_forward_pass() -> bool:
+    """Return whether the rank's shards have their local progress after an exception in `evaluate`."""
+    distributed.init_process_group("gloo")
+    job, mesh, trained = Job(), distributed.init_device_mesh("cpu", (2,)), []
+    for module in (job.model[0], job.model[2], job.model):
+        fsdp.fully_shard(module, mesh=mesh)
+    job.optimizer = torch.optim.Adam(shards := list(job.model.parameters()))
+
+    def record_shards(*_: object) -> None:
+        trained[:] = [shard.to_local().clone() for shard in shards]
+
+    def raise_error(*_: object) -> None:
+        raise MemoryError("injected")
+
+    def evaluate(model: nn.Module, _: int) -> float:
+        if trained:
+            model[0].register_forward_hook(raise_error)
+        return evaluate_model(model)
+
+    job.optimizer.register_step_post_hook(record_shards)
+    with pytest.raises(MemoryError), job.open_lab(None, steps_per_round=2, evaluate=evaluate):
+        job.run_steps(10**6)
+    return all(torch.equal(shard.to_local(), value) for shard, value in zip(shards, trained, strict=True))
+
+
+def test_error_in_sharded_evaluation_on_all_ranks_keeps_local_progress(
+    start_network: StartNetwork, tmp_path: Path
+) -> None:
+    node = start_network(INITIAL, round_seconds=2)[0]
+    with start_ranks(node, tmp_path, 2, fail_in_sharded_forward_pass) as wait_for_ranks:
+        assert wait_for_ranks() == [True, True]
+
+
+def wait_for_slow_leader() -> str:
+    distributed.init_process_group("gloo")
+    group = distributed.new_group(timeout=datetime.timedelta(seconds=3))
+    with pytest.MonkeyPatch.context() as patch:  # The backend's name selects the interface as in a job on GPUs.
+        patch.delenv("GLOO_SOCKET_IFNAME")
+        patch.setenv("NCCL_SOCKET_IFNAME", "lo")
+        patch.setattr(distributed, "get_backend", lambda _: "nccl")
+        control = ControlGroup(group)
+    assert control._backend.options._timeout.seconds == 3
+    return control.call_on_leader(lambda: time.sleep(5) or "result")
+
+
+def test_call_on_leader_outlasts_timeout_of_job(tmp_path: Path) -> None:
+    with start_ranks(Node(0, "", "", []), tmp_path, 2, wait_for_slow_leader) as wait_for_ranks:
+        assert wait_for_ranks() == ["result"] * 2
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize(
+    ("setting", "expected"),
+    [
+        ("", "ib0 eth1 eth10 docker0 lo"),
+        ("eth1,ib", "eth1 eth10 ib0"),
+        ("=eth1", "eth1"),
+        ("^lo,docker", "eth1 eth10 ib0"),
+        ("^=lo,eth1", "docker0 eth10 ib0"),
+    ],
+)
+def test_interfaces_follow_nccl_setting(setting: str, expected: str) -> None:
+    assert select_nccl_interfaces(["lo", "docker0", "eth1", "eth10", "ib0"], setting) == expected.split()

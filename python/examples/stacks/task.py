@@ -1,7 +1,10 @@
 """The command line and the data of the scripts beside this file, which train a byte-level Hugging Face model."""
 
 import argparse
+import itertools
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import torch
 
@@ -25,5 +28,5 @@ def load_sequences(text_file: Path) -> torch.Tensor:
     return torch.tensor(list(text_file.read_bytes())).unfold(0, CONTEXT_LENGTH, 1)
 
 
-def sample_batch(sequences: torch.Tensor) -> torch.Tensor:
-    return sequences[torch.randint(len(sequences), (BATCH_SIZE,))]
+def iterate_batches(sequences: Any, batch_count: int) -> Iterator[torch.Tensor]:
+    return itertools.islice(torch.utils.data.DataLoader(sequences, BATCH_SIZE), batch_count)

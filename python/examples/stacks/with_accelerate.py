@@ -2,7 +2,7 @@
 
 import torch
 from accelerate import Accelerator
-from task import LEARNING_RATE, load_sequences, parse_arguments, sample_batch
+from task import LEARNING_RATE, iterate_batches, load_sequences, parse_arguments
 from transformers import AutoModelForCausalLM
 
 import jinhollow  # Jinhollow
@@ -12,11 +12,10 @@ accelerator = Accelerator(gradient_accumulation_steps=2, cpu=not torch.cuda.is_a
 sequences = load_sequences(arguments.text).to(accelerator.device)
 model = AutoModelForCausalLM.from_pretrained(arguments.model).train()
 model, optimizer = accelerator.prepare(model, torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE))
-lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
-sequences = lab.shard.select_items(sequences)  # Jinhollow
-for _ in range(2 * arguments.steps):
+sequences = jinhollow.RoundDataset(sequences)  # Jinhollow
+lab = jinhollow.Lab(model, optimizer, dataset=sequences, steps_per_round=arguments.steps_per_round)  # Jinhollow
+for batch in iterate_batches(sequences, 2 * arguments.steps):
     with accelerator.accumulate(model):
-        batch = sample_batch(sequences)
         loss = model(batch, labels=batch).loss
         lab.record_loss(loss)  # Jinhollow
         accelerator.backward(loss)

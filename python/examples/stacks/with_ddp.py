@@ -3,7 +3,7 @@
 import os
 
 import torch
-from task import LEARNING_RATE, load_sequences, parse_arguments, sample_batch
+from task import LEARNING_RATE, iterate_batches, load_sequences, parse_arguments
 from transformers import AutoModelForCausalLM
 
 import jinhollow  # Jinhollow
@@ -16,10 +16,9 @@ model = torch.nn.parallel.DistributedDataParallel(
     AutoModelForCausalLM.from_pretrained(arguments.model).to(device).train()
 )
 optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
-lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
-sequences = lab.shard.select_items(sequences)  # Jinhollow
-for _ in range(arguments.steps):
-    batch = sample_batch(sequences)
+sequences = jinhollow.RoundDataset(sequences)  # Jinhollow
+lab = jinhollow.Lab(model, optimizer, dataset=sequences, steps_per_round=arguments.steps_per_round)  # Jinhollow
+for batch in iterate_batches(sequences, arguments.steps):
     loss = model(batch, labels=batch).loss
     lab.record_loss(loss)  # Jinhollow
     loss.backward()

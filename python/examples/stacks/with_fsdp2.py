@@ -1,7 +1,7 @@
 """FSDP2. Start it with torchrun."""
 
 import torch
-from task import LEARNING_RATE, load_sequences, parse_arguments, sample_batch
+from task import LEARNING_RATE, iterate_batches, load_sequences, parse_arguments
 from torch.distributed.fsdp import fully_shard
 from transformers import AutoModelForCausalLM
 
@@ -14,10 +14,9 @@ model = AutoModelForCausalLM.from_pretrained(arguments.model).train()
 for module in [*model.model.layers, model]:
     fully_shard(module)
 optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
-lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
-sequences = lab.shard.select_items(sequences)  # Jinhollow
-for _ in range(arguments.steps):
-    batch = sample_batch(sequences)
+sequences = jinhollow.RoundDataset(sequences)  # Jinhollow
+lab = jinhollow.Lab(model, optimizer, dataset=sequences, steps_per_round=arguments.steps_per_round)  # Jinhollow
+for batch in iterate_batches(sequences, arguments.steps):
     loss = model(batch, labels=batch).loss
     lab.record_loss(loss)  # Jinhollow
     loss.backward()

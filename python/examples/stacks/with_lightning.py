@@ -7,7 +7,7 @@ import torch
 from task import BATCH_SIZE, LEARNING_RATE, load_sequences, parse_arguments
 from transformers import AutoModelForCausalLM
 
-from jinhollow import get_shard  # Jinhollow
+from jinhollow import RoundDataset  # Jinhollow
 from jinhollow.lightning import LabCallback  # Jinhollow
 
 
@@ -22,17 +22,14 @@ class LanguageModel(lightning.LightningModule):
     def configure_optimizers(self) -> torch.optim.Optimizer:
         return torch.optim.AdamW(self.parameters(), lr=LEARNING_RATE)
 
-    def train_dataloader(self) -> torch.utils.data.DataLoader:
-        sequences = load_sequences(arguments.text)
-        sequences = get_shard().select_items(sequences)  # Jinhollow
-        return torch.utils.data.DataLoader(sequences, BATCH_SIZE, shuffle=True)
-
 
 arguments = parse_arguments()
 model = LanguageModel(arguments.model)
+sequences = load_sequences(arguments.text)
+sequences = RoundDataset(sequences)  # Jinhollow
 trainer = lightning.Trainer(
     max_steps=arguments.steps,
     devices=int(os.environ.get("LOCAL_WORLD_SIZE", "1")),
-    callbacks=[LabCallback(steps_per_round=arguments.steps_per_round)],  # Jinhollow
+    callbacks=[LabCallback(dataset=sequences, steps_per_round=arguments.steps_per_round)],  # Jinhollow
 )
-trainer.fit(model, ckpt_path=arguments.resume)
+trainer.fit(model, torch.utils.data.DataLoader(sequences, BATCH_SIZE), ckpt_path=arguments.resume)

@@ -4,7 +4,7 @@ import torch
 from task import BATCH_SIZE, LEARNING_RATE, load_sequences, parse_arguments
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
-from jinhollow import get_shard  # Jinhollow
+from jinhollow import RoundDataset  # Jinhollow
 from jinhollow.huggingface import LabCallback  # Jinhollow
 
 arguments = parse_arguments()
@@ -18,7 +18,7 @@ options = TrainingArguments(
     use_cpu=not torch.cuda.is_available(),
 )
 dataset = [{"input_ids": sequence, "labels": sequence} for sequence in load_sequences(arguments.text)]
-dataset = get_shard().select_items(dataset)  # Jinhollow
+dataset = RoundDataset(dataset)  # Jinhollow
 trainer = Trainer(model, options, train_dataset=dataset)
-trainer.add_callback(LabCallback(steps_per_round=arguments.steps_per_round))  # Jinhollow
+trainer.add_callback(LabCallback(dataset=dataset, steps_per_round=arguments.steps_per_round))  # Jinhollow
 trainer.train(resume_from_checkpoint=arguments.resume)

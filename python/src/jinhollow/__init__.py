@@ -1,10 +1,12 @@
 """Join a Jinhollow federated training run from a PyTorch training loop. See docs/python.md."""
 
 from jinhollow.client import Client, Status
+from jinhollow.dataset import RoundDataset
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.lab import Lab, Timings
-from jinhollow.shard import Shard, get_shard
-from jinhollow.synchronizer import RoundResult
+from jinhollow.messages import RoundResult
+from jinhollow.shard import Shard
+from jinhollow.waiter import get_shard
 from jinhollow.weights import load_model, save_model
 
 __version__ = "0.4.0"
@@ -14,6 +16,7 @@ __all__ = [
     "Lab",
     "LabRemovedError",
     "ModelMismatchError",
+    "RoundDataset",
     "RoundResult",
     "RunEndedError",
     "Shard",

@@ -1,6 +1,6 @@
 """What the callbacks of the training frameworks share."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
@@ -54,7 +54,18 @@ class BaseCallback:
         self.lab: CallbackLab | None = None
         """The Lab of the current or last training run."""
 
-    def _open_lab(self, model: nn.Module, optimizer: Optimizer | Sequence[Optimizer]) -> None:
+    def _open_lab(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        log_to_framework: Callable[[dict[str, float]], None],
+    ) -> None:
+        def log_metrics(metrics: dict[str, float], round_number: int) -> None:
+            log_to_framework(dict(metrics))
+            if log_to_user := self._options.get("log_metrics"):
+                log_to_user(metrics, round_number)
+
         if self.lab:
             self.lab.abort()  # The previous training run may have ended with an exception.
-        self.lab = CallbackLab(model, optimizer, **self._options)
+        options: dict[str, Any] = self._options | {"log_metrics": log_metrics}
+        self.lab = CallbackLab(model, optimizer, **options)

@@ -21,7 +21,6 @@ from jinhollow.tensors import Tensors
 
 DEFAULT_URL = "http://127.0.0.1:7100"
 _SOCKET_TIMEOUT_SECONDS = 60.0
-_MAX_HELD_SECONDS = 45.0
 Body = bytes | bytearray | EncodedUpdate
 
 
@@ -42,6 +41,7 @@ class Status:
     current: bool = True
     upload_problem: str = ""
     seconds_to_publish: float = 0
+    round_period_seconds: float = 0
     recent_rounds: Sequence[Any] = ()
     decided_round: int = 0
     membership: str = "member"
@@ -81,8 +81,6 @@ class Client:
         self._token = (token or os.environ.get("JINHOLLOW_API_TOKEN", "")).strip()
         if not self._token:
             raise ValueError("no API token: pass token or set JINHOLLOW_API_TOKEN to the content of api.token")
-        self.held_seconds: dict[int, float] = {}
-        """By round, how long the node held its answer to publish_update, as it does near the deadline."""
         context = ssl.create_default_context(cafile=ca_file or os.environ.get("JINHOLLOW_API_CA") or None)
         # The empty ProxyHandler keeps the token away from a proxy named in http_proxy.
         self._opener = urllib.request.build_opener(
@@ -149,9 +147,8 @@ class Client:
         return self.get_json(f"/v1/rounds/{round_number}/contributions")["labs"]
 
     def publish_update(self, round_number: int, update: Body) -> str:
-        """Publish base minus trained weights as safetensors, and return the payload hash. A retry is idempotent."""
-        result = _decode_json(self._send("PUT", f"/v1/rounds/{round_number}/update", update, _MAX_HELD_SECONDS))
-        self.held_seconds[round_number] = result.get("held_seconds", 0)
+        """Queue base minus trained weights, as safetensors, and return the payload hash. A retry is idempotent."""
+        result = _decode_json(self._send("PUT", f"/v1/rounds/{round_number}/update", update))
         return str(result["payload_hash"])
 
     def report_loss(
@@ -187,7 +184,7 @@ class Client:
                 text = content.decode(errors="replace").strip()[:200]
                 raise ApiError(error.code, "unknown", f"{method} {request.full_url}: {text}") from None
             document = _decode_json(content)
-            raise ApiError(error.code, document["code"], document["message"], document.get("held_seconds", 0)) from None
+            raise ApiError(error.code, document["code"], document["message"]) from None
         except OSError as error:
             error.add_note(f"The request was {method} {request.full_url}.")
             raise

@@ -2,17 +2,13 @@
 
 
 class ApiError(Exception):
-    """A response with a status of 400 or above. `code` is the API's error code, such as "late".
+    """A response with a status of 400 or above. `code` is the API's error code, such as "late"."""
 
-    `held_seconds` is how long the node held this response to an update.
-    """
-
-    def __init__(self, status: int, code: str, message: str, held_seconds: float = 0) -> None:
+    def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(status, code, message)
         self.status = status
         self.code = code
         self.message = message
-        self.held_seconds = held_seconds
 
     def __str__(self) -> str:
         return f"{self.message} (HTTP {self.status}, {self.code})"

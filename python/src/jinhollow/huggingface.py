@@ -1,11 +1,22 @@
 """A callback for transformers.Trainer."""
 
-from typing import Any
+import inspect
+from typing import Any, cast
 
-from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
+from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from jinhollow.callback import BaseCallback
 from jinhollow.errors import UnsupportedError
+
+
+def _find_trainer() -> Trainer:
+    """Return the Trainer that is calling a callback. It passes nothing else that leads to its loggers."""
+    frame = inspect.currentframe()
+    while frame and not isinstance(frame.f_locals.get("self"), Trainer):
+        frame = frame.f_back
+    if frame is None:
+        raise UnsupportedError("LabCallback.on_train_begin was not called by a transformers.Trainer")
+    return cast(Trainer, frame.f_locals["self"])
 
 
 class LabCallback(BaseCallback, TrainerCallback):
@@ -26,7 +37,16 @@ class LabCallback(BaseCallback, TrainerCallback):
                 "load_best_model_at_end would replace the certified weights by this lab's own checkpoint; "
                 "turn it off, and export the best round with `jinhollow model export --round`"
             )
-        self._open_lab(kwargs["model"], kwargs["optimizer"])
+        trainer = _find_trainer()
+
+        def log_metrics(metrics: dict[str, float]) -> None:
+            should_log = trainer.control.should_log  # Trainer.log clears it.
+            trainer.log(metrics)
+            trainer.control.should_log = should_log
+
+        if (dataset := self._options.get("dataset")) is not None:
+            dataset.set_default_rank(0, 1)  # The Trainer divides the batches among the ranks.
+        self._open_lab(kwargs["model"], kwargs["optimizer"], log_metrics)
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         assert self.lab
@@ -40,7 +60,6 @@ class LabCallback(BaseCallback, TrainerCallback):
     ) -> None:
         self._close_if_stopping(control)
 
-    # After an evaluation at the end of an epoch, early stopping leads straight to the load of the best checkpoint.
     on_evaluate = on_save = on_epoch_end
 
     def on_log(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:

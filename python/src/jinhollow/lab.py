@@ -1,8 +1,11 @@
 """Connects a training loop to a node through a hook on the optimizer's step."""
 
+import atexit
+import enum
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from types import TracebackType
@@ -13,17 +16,50 @@ from torch import nn
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
+from jinhollow.dataset import RoundDataset
 from jinhollow.errors import LabRemovedError, RunEndedError
-from jinhollow.exchange import WeightExchange
-from jinhollow.leader import Action, Leader, Schedule
+from jinhollow.exchange import Load, WeightExchange
+from jinhollow.leader import Leader
+from jinhollow.messages import RoundResult
 from jinhollow.optimizers import Optimizers
 from jinhollow.replicas import Replicas
-from jinhollow.reporter import enable_default_logging
+from jinhollow.reporter import logger
+from jinhollow.schedule import Action, Options
 from jinhollow.shard import Shard
-from jinhollow.synchronizer import RoundResult
+from jinhollow.termination import EXIT_CODE, GRACE_SECONDS, watcher
 from jinhollow.waiter import wait_until_current
+from jinhollow.weightstate import Contents
 
+# A rank whose evaluation has failed waits this long for the others, which may be inside a collective operation of it.
+_EVALUATION_ERROR_SECONDS = 30.0
+_LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
+Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
+
+
+class _State(enum.Enum):
+    OPEN = enum.auto()
+    TERMINATING = enum.auto()
+    TERMINATED = enum.auto()
+    """SIGTERM has closed the Lab. Its hooks remain, to stop a loop that continues."""
+    DETACHED = enum.auto()
+
+
+class _Activity(enum.Enum):
+    """What the training thread is inside of."""
+
+    NONE = enum.auto()
+    STEP = enum.auto()
+    RUN_STEP = enum.auto()
+    EVALUATION = enum.auto()
+
+
+def _convert_evaluation(evaluation: Evaluation) -> dict[str, float]:
+    metrics = {} if evaluation is None else evaluation if isinstance(evaluation, Mapping) else {"loss": evaluation}
+    try:
+        return {name: float(value) for name, value in metrics.items()}
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise TypeError(f"evaluate returned {evaluation!r}, expected a number, numbers by name, or None") from error
 
 
 @dataclass
@@ -55,7 +91,9 @@ class Lab:
             until the next model arrives. None selects the mode with the lower measured loss (journal/overlap.md):
             overlap gains steps when training runs until the deadline, but with `steps_per_round` only makes them stale.
         evaluate: Called as evaluate(model, round) on every rank while `model` holds the certified weights of that
-            round, in evaluation mode and without gradients. The node shows the result as their validation loss.
+            round, in evaluation mode and without gradients. It returns their loss, or named metrics.
+        log_metrics: Called as log_metrics(metrics, round) on rank 0 with the metrics and the outcome of each round.
+        dataset: A RoundDataset, which then follows the rounds.
         close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
             does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
@@ -76,7 +114,9 @@ class Lab:
         *,
         steps_per_round: int | None = None,
         overlap: bool | None = None,
-        evaluate: Callable[[nn.Module, int], torch.Tensor | float | None] | None = None,
+        evaluate: Callable[[nn.Module, int], Evaluation] | None = None,
+        log_metrics: Callable[[dict[str, float], int], object] | None = None,
+        dataset: RoundDataset | None = None,
         close_timeout: float | None = None,
         recipe: bytes | None = None,
         model_directory: str | os.PathLike[str] | None = None,
@@ -87,7 +127,6 @@ class Lab:
             raise ValueError(f"steps_per_round is {steps_per_round}, expected at least 1 or None")
         if close_timeout is not None and not close_timeout >= 0:
             raise ValueError(f"close_timeout is {close_timeout}, expected a non-negative number of seconds or None")
-        enable_default_logging()
         self.round = 0
         """The round whose base model was loaded last."""
         self.published_round = 0
@@ -95,10 +134,9 @@ class Lab:
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
         self._has_loaded_certified_weights = False
-        self._model = model
-        self._evaluate = evaluate
-        self._loaded_round = 0
-        replicas = Replicas(model, process_group)
+        self._model, self._evaluate, self._log_metrics, self._dataset = model, evaluate, log_metrics, dataset
+        self._loaded_round = self._logged_result_count = 0
+        self._replicas = replicas = Replicas(model, process_group)
         self._control = replicas.control
         self._optimizers = Optimizers(model, optimizer)
         self._timings: dict[int, Timings] = {}
@@ -106,21 +144,28 @@ class Lab:
         self._loss_count = 0
         self._hooks: list[RemovableHandle] = []
         self._leader: Leader | None = None
-        self._is_step_running = False
-        self._is_evaluating = False
-
-        waiter = wait_until_current(self._control, client)
-        self._exchange = WeightExchange(
-            model, self._optimizers, replicas, waiter, self._invalidate_weights, recipe, model_directory
-        )
-        if waiter and self._exchange.host:
-            schedule = Schedule(steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout)
-            self._leader = Leader(self._exchange.host, waiter, schedule)
+        self._state, self._activity = _State.OPEN, _Activity.NONE
+        self._exit_time = 0.0
+        if dataset is not None:
+            dataset.set_default_rank(self._control.rank, self._control.rank_count)
+        watcher.add_owner(self, may_interrupt=replicas.is_complete)
         try:
+            waiter = wait_until_current(self._control, client)
+            self._exchange = WeightExchange(
+                model, self._optimizers, replicas, waiter, self._invalidate_weights, recipe, model_directory
+            )
+            if waiter and self._exchange.host:
+                options = Options(
+                    steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
+                )
+                self._leader = Leader(self._exchange.host, waiter, options)
             self._synchronize()
+            if self._state == _State.TERMINATED:
+                raise SystemExit(EXIT_CODE)
         except BaseException:
             self.abort()
             raise
+        atexit.register(self._close_after_signal)
         self._hooks += self._exchange.register_hooks()
         on_divergence = partial(self._invalidate_weights, "GradScaler finds an overflow at every scale")
         self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, on_divergence)
@@ -133,7 +178,7 @@ class Lab:
     @property
     def results(self) -> list[RoundResult]:
         """The decision on this lab's update in each finished round. Empty except on rank 0."""
-        return list(self._leader.synchronizer.results) if self._leader else []
+        return list(self._leader.synchronizer.view.results) if self._leader else []
 
     @property
     def timings(self) -> dict[int, Timings]:
@@ -152,34 +197,40 @@ class Lab:
     def run_step(self, step: Callable[[], object]) -> None:
         """Call `step` and count it as one optimizer step. It is for a step that runs no hooks, as in a CUDA graph."""
         self._begin_step()
-        self._is_step_running = True
+        self._activity = _Activity.RUN_STEP
         try:
             step()
         finally:
-            self._is_step_running = False
+            self._activity = _Activity.STEP
         self._end_step(1)
 
-    def close(self) -> None:
+    def close(self) -> bool:
         """Publish the last steps, wait for their round, and leave the newest certified weights in the model.
 
-        If no certified model has any work of this Lab's lifetime, the model keeps its own weights, with a warning.
-        A call from within `evaluate` does nothing.
+        Returns has_certified_weights. It is false if no certified model has any work of this Lab's lifetime: the model
+        then keeps its own weights. A call from within `evaluate` does nothing.
         """
-        if not self._hooks or self._is_evaluating:
-            return
-        try:
-            self._exchange.begin_close()
-            self._call_leader(Leader.begin_close)
-            self._synchronize()
-        finally:
+        if self._activity != _Activity.EVALUATION:
+            try:
+                if self._state == _State.OPEN:
+                    self._exchange.begin_close()
+                    self._call_leader(Leader.begin_close)
+                    self._synchronize()
+            except BaseException:
+                self._exit_after_error()
+                raise
             self.abort()
+        return self.has_certified_weights
 
     def abort(self) -> None:
         """Detach from the model, the optimizer and the node at once, and leave the weights as they are."""
+        self._state = _State.DETACHED
+        atexit.unregister(self._close_after_signal)
         while self._hooks:
             self._hooks.pop().remove()
         if self._leader:
             self._leader.synchronizer.stop()
+        watcher.remove_owner(self)
 
     def __enter__(self) -> Self:
         return self
@@ -190,18 +241,39 @@ class Lab:
         if error is None:
             self.close()
         else:
+            self._exit_after_error()
+
+    def _exit_after_error(self) -> None:
+        try:
+            self._close_after_signal()
+        finally:
             self.abort()
 
+    def _close_after_signal(self) -> None:
+        """If SIGTERM has arrived, publish without the other ranks, which an exception may have left out of step."""
+        if self._state not in (_State.OPEN, _State.TERMINATING) or not watcher.poll_signal():
+            return
+        watcher.acknowledge_signal()
+        self._control.is_connected = False
+        if self._leader and self._replicas.is_complete:
+            if self._activity == _Activity.STEP:
+                self._exchange.end_step(0)
+            self._run_actions()
+        elif self._leader:
+            self._leader.finish_upload()
+
     def _begin_step(self) -> None:
-        if not self._is_step_running:
+        if self._activity != _Activity.RUN_STEP and self._state == _State.OPEN:
             self._exchange.begin_step()
+            self._activity = _Activity.STEP
 
     def _end_step(self, step_count: int | None) -> None:
-        if self._is_step_running:
+        if self._activity == _Activity.RUN_STEP:
             return
-        self._has_loaded_certified_weights = False
-        self._exchange.end_step(step_count)
-        self._call_leader(Leader.end_step, step_count)
+        self._has_loaded_certified_weights, self._activity = False, _Activity.NONE
+        if self._state == _State.OPEN:
+            self._exchange.end_step(step_count)
+            self._call_leader(Leader.record_step, step_count)
         if step_count is not None:
             self._end_iteration()
 
@@ -209,6 +281,14 @@ class Lab:
         self._synchronize()
 
     def _synchronize(self) -> None:
+        if self._state == _State.OPEN:
+            self._run_actions()
+            if self._state != _State.OPEN and watcher.has_default_action:
+                raise SystemExit(EXIT_CODE)
+        elif self._state == _State.TERMINATED and self._control.find_maximum(time.monotonic() >= self._exit_time):
+            raise SystemExit(EXIT_CODE)
+
+    def _run_actions(self) -> None:
         action = Action.WAIT
         while action != Action.CONTINUE:
             timings = self._timings.setdefault(self.round, Timings())
@@ -222,23 +302,34 @@ class Lab:
             elif action == Action.LOAD:
                 self._load_model()
                 timings.load_seconds += time.monotonic() - action_time
+        if self._state == _State.TERMINATING:
+            self._state = _State.TERMINATED
+            if self._leader:
+                self._leader.synchronizer.stop(timeout=1)
 
     def _receive_action(self) -> Action:
-        self._raise_deferred_error()
+        if self._raise_deferred_error() and self._state == _State.OPEN:
+            logger.warning("round %d: received SIGTERM; publishing the last steps and stopping", self.round)
+            watcher.acknowledge_signal()
+            self._state, self._exit_time = _State.TERMINATING, time.monotonic() + GRACE_SECONDS
+            self._exchange.begin_close()
+            self._call_leader(Leader.begin_termination)
         action = self._call_leader(Leader.choose_action)
-        message = [Action.FAIL, 0, 0, 0, 0, 0]
+        message = [Action.FAIL, 0, 0, 0]
         if (leader := self._leader) and action is not None:
-            message = [action, leader.round_number, leader.published_round, leader.has_certified_weights, *leader.shard]
+            open_round, submission = leader.schedule.view.round, leader.schedule.submission
+            message = [action, open_round.number if open_round else 0, submission.round_number if submission else 0]
+            message.append(leader.weights.contents == Contents.CERTIFIED)
         action_value, *state = self._control.broadcast_integers(message)
         if action_value == Action.FAIL:
             self._raise_deferred_error()
-        self.round, self.published_round = state[:2]
-        self._has_loaded_certified_weights, self.shard = bool(state[2]), Shard(*state[3:])
+        self.round, self.published_round, self._has_loaded_certified_weights = state[0], state[1], bool(state[2])
         return Action(action_value)
 
-    def _raise_deferred_error(self) -> None:
+    def _raise_deferred_error(self) -> bool:
+        """Return whether any rank has received SIGTERM."""
         try:
-            self._control.raise_deferred_error()
+            return self._control.raise_deferred_error(watcher.poll_signal())
         except Exception as error:
             # These two follow a complete load.
             self._has_loaded_certified_weights &= isinstance(error, RunEndedError | LabRemovedError)
@@ -249,33 +340,88 @@ class Lab:
 
     def _invalidate_weights(self, cause: str) -> None:
         if self._leader:
-            self._leader.invalidate_weights(cause)
+            self._leader.weights.invalidate_weights(f"round {self.round}: {cause}")
 
     def _publish_update(self) -> None:
         has_changed = self._exchange.take_snapshot(self._leader.base if self._leader else None)
-        if self._call_leader(Leader.publish_snapshot, has_changed) and self._loss_count:
+        if self._call_leader(Leader.submit_snapshot, has_changed) and self._loss_count:
             self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
         self._loss_sum, self._loss_count = 0.0, 0
 
     def _load_model(self) -> None:
-        is_new_round, self._loaded_round, evaluation_error = self.round > self._loaded_round, self.round, None
-        load = self._leader.take_load() if self._leader else None
+        is_new_round, error = self.round > self._loaded_round, None
+        if is_new_round:
+            self._follow_roster()
+        load = self._leader.describe_load() if self._leader else None
         with self._exchange.load_weights(self.round, load, is_new_round=is_new_round):
-            if evaluate := self._evaluate if is_new_round else None:
-                self._is_evaluating = True
-                try:
-                    with self._exchange.hold_certified_weights(load):
-                        loss = evaluate(self._model, self.round - 1)
-                    if loss is not None and not self._control.has_deferred_error:
-                        self.report_validation_loss(loss)
-                except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
-                    evaluation_error = error
-                finally:
-                    self._is_evaluating = False
-            if self._control.has_deferred_error:
-                self._invalidate_weights("the load has failed")
-        if evaluate:
-            self._control.raise_if_any_rank_failed(evaluation_error)
+            if is_new_round and self._evaluate and self._state == _State.OPEN:
+                error = self._evaluate_model(self._evaluate, load)
+        self._call_leader(Leader.end_load)  # After a deferred error, the load counts as interrupted.
+        self._log_results()
+        if error:
+            raise error
+
+    def _follow_roster(self) -> None:
+        roster = self._control.broadcast_object(self._leader.schedule.round.roster if self._leader else None)
+        assert roster
+        shard = roster.compute_shard()
+        if self._dataset is not None:
+            self._control.call_deferred(self._dataset.set_round, self.round, roster)
+        elif self._loaded_round and shard != self.shard and self._leader:
+            message = (
+                "round %d: lab.shard is now %s; data from an earlier shard is another lab's too, so use RoundDataset"
+            )
+            logger.warning(message, self.round, shard)
+        self._loaded_round, self.shard = self.round, shard
+
+    def _evaluate_model(
+        self, evaluate: Callable[[nn.Module, int], Evaluation], load: Load | None
+    ) -> BaseException | None:
+        """Return the exception that this rank raises once the load is complete."""
+        metrics, error = {}, None
+        try:
+            with self._exchange.hold_certified_weights(load), self._share_evaluation_error():
+                metrics = _convert_evaluation(evaluate(self._model, self.round - 1))
+        except BaseException as raised:  # noqa: BLE001 - The caller raises it.
+            if not self._control.is_connected and not self._replicas.is_complete:
+                raise (raised.__context__ or raised) from None  # The weights cannot be restored.
+            error = raised
+        if metrics and self._leader and not self._control.has_deferred_error:
+            if name := next(filter(metrics.__contains__, _LOSS_NAMES), None):
+                self.report_validation_loss(metrics[name])
+            self._send_metrics({f"certified/{name}": value for name, value in metrics.items()}, self.round - 1)
+        return error
+
+    @contextmanager
+    def _share_evaluation_error(self) -> Iterator[None]:
+        """Raise an exception of any rank's block on all, before any starts a collective operation of the training."""
+        self._activity = _Activity.EVALUATION
+        try:
+            yield
+        except BaseException as error:
+            self._control.is_connected &= isinstance(error, Exception)
+            if self._control.is_connected:
+                logger.error("round %d: evaluate has failed on rank %d: %r", self.round, self._control.rank, error)
+            failed_rank = self._control.find_maxima([self._control.rank], _EVALUATION_ERROR_SECONDS)[0]
+            self._replicas.reset_iteration()
+            if isinstance(error, Exception):
+                self._control.raise_on_all_ranks(error, failed_rank)
+            raise
+        else:
+            self._control.raise_if_any_rank_failed(None)
+        finally:
+            self._activity = _Activity.NONE
+
+    def _log_results(self) -> None:
+        results = self._leader.schedule.view.results if self._leader else ()
+        for result in results[self._logged_result_count :]:
+            outcome = {"number": result.round, "accepted": result.accepted, "model_moved": result.model_moved}
+            self._send_metrics({f"round/{name}": float(value) for name, value in outcome.items()}, result.round)
+        self._logged_result_count = len(results)
+
+    def _send_metrics(self, metrics: dict[str, float], round_number: int) -> None:
+        if self._log_metrics:
+            self._control.call_deferred(self._log_metrics, metrics, round_number)
 
     def _report_loss(self, round_number: int, **losses: float) -> None:
         if self._leader:

@@ -7,7 +7,9 @@ from lightning.pytorch import Callback, LightningModule, Trainer
 from lightning.pytorch.callbacks import StochasticWeightAveraging, WeightAveraging
 
 from jinhollow.callback import BaseCallback
+from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import UnsupportedError
+from jinhollow.waiter import fetch_round
 
 
 class LabCallback(BaseCallback, Callback):
@@ -20,6 +22,13 @@ class LabCallback(BaseCallback, Callback):
 
     _has_validated_certified_weights = False
 
+    def on_fit_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        # Lightning starts to iterate before on_train_start.
+        if (dataset := self._options.get("dataset")) is not None:
+            control = ControlGroup(self._options.get("process_group") or find_default_group())
+            dataset.set_default_rank(control.rank, control.rank_count)
+            dataset.set_round(*fetch_round(control, self._options.get("client")))
+
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         for callback in cast(Any, trainer).callbacks:
             if isinstance(callback, StochasticWeightAveraging | WeightAveraging):
@@ -27,13 +36,21 @@ class LabCallback(BaseCallback, Callback):
                     f"{type(callback).__name__} would replace the certified weights by an average of this lab's own; "
                     "remove it, and average the exports of `jinhollow model export --round`"
                 )
-        self._open_lab(pl_module, trainer.optimizers)
+
+        def log_metrics(metrics: dict[str, float]) -> None:
+            for logger in trainer.loggers:
+                logger.log_metrics(metrics, trainer.global_step)
+
+        self._open_lab(pl_module, trainer.optimizers, log_metrics)
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1
 
     def on_before_backward(self, trainer: Trainer, pl_module: LightningModule, loss: torch.Tensor) -> None:
         assert self.lab
-        self.lab.record_loss(loss.detach() * trainer.accumulate_grad_batches)
+        loss = loss.detach().float()
+        if scaler := getattr(trainer.precision_plugin, "scaler", None):
+            loss = loss / scaler.scale(torch.ones_like(loss))  # get_scale would wait for the GPU.
+        self.lab.record_loss(loss * trainer.accumulate_grad_batches)
 
     def on_train_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
         assert self.lab
@@ -60,4 +77,4 @@ class LabCallback(BaseCallback, Callback):
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         if self.lab:
-            self.lab.abort()
+            self.lab.__exit__(type(exception), exception, None)

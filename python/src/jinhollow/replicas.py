@@ -45,6 +45,8 @@ class Replicas:
         self._group = group if group is not None and group.size() > 1 else None
         self._leader_rank = 0 if self._group is None else distributed.get_global_rank(self._group, 0)
         self.control = ControlGroup(self._group)
+        self.is_complete = self._group is None or not any(is_sharded(one.tensor) for one in self.references.values())
+        """Whether this rank holds all values, and so can read and write them once `control` is disconnected."""
 
     def check_even_inputs(self) -> None:
         """Raise UnsupportedError within join(), where a rank without inputs would leave the others waiting."""
@@ -75,7 +77,7 @@ class Replicas:
     def _write_tensor(self, key: str, visit: Visitor | None) -> None:
         tensor: Any = self.references[key].tensor
         value = self._visit_tensor(key, visit)
-        if self._group is not None:
+        if self.control.is_connected:
             # Gloo copies consecutive storage elements and ignores the strides, which may differ between ranks.
             contiguous_value = value.contiguous()
             # Gloo lacks some integer dtypes, such as int16.
@@ -90,11 +92,19 @@ class Replicas:
 
     def _visit_tensor(self, key: str, visit: Visitor | None) -> torch.Tensor:
         tensor: Any = self.references[key].tensor
+        if not self.is_complete and not self.control.is_connected:
+            raise ConnectionError("the ranks that hold the model's other shards are out of step")
         # A shard that is offloaded to the host is gathered on its mesh's device.
         value: torch.Tensor = tensor.to(tensor.device_mesh.device_type).full_tensor() if is_sharded(tensor) else tensor
         if visit:
             visit(key, value)
         return value
+
+    def reset_iteration(self) -> None:
+        """Let FSDP2 reshard after an exception in a forward pass. An older PyTorch lacks that method."""
+        for module in self._sharded_modules:
+            if hasattr(module, "reset_iter_state") and module._get_fsdp_state()._is_root:
+                module.reset_iter_state()
 
     def reshard(self) -> None:
         """Drop the gathered copies that FSDP2 keeps after an evaluation, which would outlive a write to the shards."""

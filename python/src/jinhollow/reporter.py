@@ -6,16 +6,18 @@ import logging
 import math
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any
 
-from jinhollow.client import Client
+from jinhollow.client import Client, Status
 from jinhollow.errors import ApiError
+from jinhollow.messages import RoundResult
 
 logger = logging.getLogger("jinhollow")
 
 REQUEST_ERRORS = (ApiError, OSError, http.client.HTTPException)
 _MAX_QUEUED_REQUESTS = 64
-_MIN_CLIP_FACTOR = 0.8
 
 
 def enable_default_logging() -> None:
@@ -41,30 +43,29 @@ class Reporter:
         if all(map(math.isfinite, losses.values())):
             self._submit(lambda: self._client.report_loss(round_number, **losses))
 
-    def log_explanation(self, round_number: int, participant: int) -> None:
-        """Log why an update was excluded. The node may have to ask its peers."""
-        self._submit(lambda: logger.warning("%s", self._client.get_explanation(round_number, participant)["summary"]))
-
-    def log_clipping(self, round_number: int, participant: int) -> None:
-        """Warn if the aggregate has kept only a part of an accepted update."""
-
-        def log_clip_factor() -> None:
-            for entry in self._client.get_contributions(round_number):
-                if entry["participant"] == participant and entry["clip_factor"] < _MIN_CLIP_FACTOR:
-                    logger.warning(
-                        "round %d: the update was clipped to %.0f%% of its norm; if this lab has more compute than "
-                        "its weight of %d says, run `jinhollow roster weights`",
-                        round_number,
-                        100 * entry["clip_factor"],
-                        entry["weight"],
-                    )
-
-        self._submit(log_clip_factor)
+    def log_results(self, results: Iterable[RoundResult], status: Status, trained_round: int) -> None:
+        """Log each result, and why the update of `trained_round` was excluded. The node may have to ask its peers."""
+        for result in results:
+            details: Any = next((entry for entry in status.recent_rounds if entry["number"] == result.round), {})
+            if result.accepted:
+                logger.info("round %d: update accepted", result.round)
+            else:
+                logger.warning("round %d: update excluded (%s)", result.round, result.reason)
+            if not result.accepted and result.round == trained_round:
+                self._submit(partial(self._log_explanation, result.round, status.participant or 0))
+            if "clip_warning" in details:
+                logger.warning("%s", details["clip_warning"])
+            if not result.model_moved:
+                reason = details.get("unmoved_reason") or f"see `jinhollow explain {result.round}`"
+                logger.warning("round %d did not move the model: %s", result.round, reason)
 
     def stop(self, timeout: float) -> None:
         """Stop the thread after the queued requests, and wait up to `timeout` seconds for that."""
         self._requests.put(None)
         self._thread.join(timeout)
+
+    def _log_explanation(self, round_number: int, participant: int) -> None:
+        logger.warning("%s", self._client.get_explanation(round_number, participant)["summary"])
 
     def _submit(self, request: Callable[[], None]) -> None:
         if not self._thread.is_alive():  # A framework may evaluate and log after its Lab has closed.

@@ -3,12 +3,6 @@
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar, cast
 
-from jinhollow.client import Client
-from jinhollow.control import ControlGroup, find_default_group
-from jinhollow.errors import LabRemovedError
-from jinhollow.reporter import enable_default_logging
-from jinhollow.waiter import find_final_error, wait_until_current
-
 _Items = TypeVar("_Items")
 
 
@@ -25,28 +19,23 @@ class Shard(NamedTuple):
         return cast(_Items, cast(Any, items)[self.lab_index :: self.lab_count])
 
 
-def compute_shard(members: Sequence[Mapping[str, Any]], participant: int | None) -> Shard:
-    """Return the shard of `participant`. A lab that the roster `members` has yet to add comes last."""
-    trainers = {index for index, member in enumerate(members) if not member.get("removed") and member.get("weight", 1)}
-    own = len(members) if participant is None else participant
-    ordered = sorted(trainers | {own})
-    return Shard(ordered.index(own), len(ordered))
+class Roster(NamedTuple):
+    """The weight of each participant, which is 0 for a removed one, and this lab's index."""
+
+    weights: tuple[int, ...]
+    participant: int
+
+    def compute_shard(self) -> Shard:
+        others = [index for index, weight in enumerate(self.weights) if weight and index != self.participant]
+        return Shard(sum(index < self.participant for index in others), len(others) + 1)
+
+    def compute_share(self, item_count: int) -> range:
+        """Return this lab's part of range(item_count), if all labs divide that in proportion to their weights."""
+        start, stop = (sum(self.weights[: self.participant + offset]) for offset in (0, 1))
+        return range(item_count * start // sum(self.weights), item_count * stop // sum(self.weights))
 
 
-def get_shard(client: Client | None = None) -> Shard:
-    """Return this lab's shard, once the roster has the lab and the node is current.
-
-    After init_process_group, call it on every rank; only rank 0 calls the node.
-    """
-    enable_default_logging()
-    control = ControlGroup(find_default_group())
-    waiter = wait_until_current(control, client)
-
-    def read_shard() -> Shard:
-        assert waiter
-        status = waiter.retry_request(waiter.client.get_status)
-        if isinstance(error := find_final_error(status), LabRemovedError):
-            raise error
-        return compute_shard(waiter.retry_request(waiter.client.get_network)["members"], status.participant)
-
-    return control.call_on_leader(read_shard)
+def read_roster(members: Sequence[Mapping[str, Any]], participant: int | None) -> Roster:
+    """Convert the members of Client.get_network. A lab that they lack comes last, without weight."""
+    weights = [0 if member.get("removed") else member.get("weight", 1) for member in members]
+    return Roster((*weights, 0), len(members) if participant is None else participant)

@@ -10,9 +10,11 @@ from concurrent.futures import Future
 from typing import TypeVar
 
 from jinhollow.client import Client, Status
-from jinhollow.control import ControlGroup
+from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
-from jinhollow.reporter import REQUEST_ERRORS, logger
+from jinhollow.reporter import REQUEST_ERRORS, enable_default_logging, logger
+from jinhollow.shard import Roster, Shard, read_roster
+from jinhollow.termination import EXIT_CODE, watcher
 
 POLL_SECONDS = 0.5
 _HEDGE_SECONDS = 1.0
@@ -62,6 +64,8 @@ class NodeWaiter:
     def __init__(self, client: Client) -> None:
         self.client = client
         self.stopped = threading.Event()
+        self.is_starting = True
+        """If set, SIGTERM stops the requests too, because the training thread makes them."""
         self._has_connected = False
         self._logged_obstacle = ""
 
@@ -81,7 +85,7 @@ class NodeWaiter:
         """Like Client.get_status, but hedge an unanswered request at doubling intervals. The first outcome counts."""
         outcomes: queue.SimpleQueue[Future[Status]] = queue.SimpleQueue()
         timeout = wait + _HEDGE_SECONDS
-        while not self.stopped.is_set():
+        while not self._is_stopped():
             start_call(lambda: self.client.get_status(round_number, wait)).add_done_callback(outcomes.put)
             try:
                 return outcomes.get(timeout=timeout).result()
@@ -95,7 +99,7 @@ class NodeWaiter:
         A failure to connect is raised if the node has never answered, because the URL or the certificate may be wrong.
         """
         has_warned = False
-        while not self.stopped.is_set():
+        while not self._is_stopped():
             try:
                 result = request()
             except REQUEST_ERRORS as error:
@@ -111,6 +115,11 @@ class NodeWaiter:
                 return result
         raise StoppedError
 
+    def _is_stopped(self) -> bool:
+        if self.is_starting and watcher.poll_signal():
+            raise SystemExit(EXIT_CODE)
+        return self.stopped.is_set()
+
     def _is_permanent(self, error: Exception) -> bool:
         if isinstance(error, ApiError):
             is_timeout = error.status == http.HTTPStatus.REQUEST_TIMEOUT
@@ -120,15 +129,33 @@ class NodeWaiter:
 
 def wait_until_current(control: ControlGroup, client: Client | None) -> NodeWaiter | None:
     """Block every rank until the node is in the roster, and current or in a final state. Only rank 0 gets the NodeWaiter."""
-    waiter: NodeWaiter | None = None
+    waiters: list[NodeWaiter] = []
 
-    def is_current() -> bool:
-        nonlocal waiter
-        waiter = waiter or NodeWaiter(client or Client())
-        status = waiter.poll_status(1)
-        return status is not None and status.participant is not None
+    def poll_node() -> None:
+        waiters.append(NodeWaiter(client or Client()))
+        while (status := waiters[0].poll_status(1)) is None or status.participant is None:
+            time.sleep(POLL_SECONDS / 5)
 
-    # Each call is short, so that no collective operation of another rank times out.
-    while not control.call_on_leader(is_current):
-        time.sleep(POLL_SECONDS / 5)
-    return waiter
+    enable_default_logging()
+    control.call_on_leader(poll_node)
+    return waiters[0] if waiters else None
+
+
+def fetch_round(control: ControlGroup, client: Client | None) -> tuple[int, Roster]:
+    """Return the open round and its roster on every rank, once the roster has the lab and the node is current."""
+    waiter = wait_until_current(control, client)
+
+    def fetch_documents() -> tuple[int, Roster]:
+        assert waiter
+        status = waiter.retry_request(waiter.client.get_status)
+        if isinstance(error := find_final_error(status), LabRemovedError):
+            raise error
+        members = waiter.retry_request(waiter.client.get_network)["members"]
+        return status.finalized_round + 1, read_roster(members, status.participant)
+
+    return control.call_on_leader(fetch_documents)
+
+
+def get_shard(client: Client | None = None) -> Shard:
+    """Return this lab's present shard. After init_process_group, call it on every rank; only rank 0 calls the node."""
+    return fetch_round(ControlGroup(find_default_group()), client)[1].compute_shard()

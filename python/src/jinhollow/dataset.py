@@ -1,0 +1,99 @@
+"""Divides a data set among the labs anew in each round."""
+
+import hashlib
+import itertools
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch.utils.data import IterableDataset, get_worker_info
+
+from jinhollow.reporter import logger
+from jinhollow.shard import Roster
+
+_FEISTEL_ROUND_COUNT = 4
+
+
+def permute_index(index: int, count: int, key: str) -> int:
+    """Return element `index` of a permutation of range(count). It needs no memory, and is the same on every host."""
+    half_bits = ((count - 1).bit_length() + 1) // 2
+    mask = (1 << half_bits) - 1
+    while True:  # A Feistel network permutes a range of under 4 * count, and is repeated until it returns to this one.
+        left, right = index >> half_bits, index & mask
+        for step in range(_FEISTEL_ROUND_COUNT):
+            digest = hashlib.blake2b(f"{key}/{step}/{right}".encode(), digest_size=8).digest()
+            left, right = right, left ^ (int.from_bytes(digest, "little") & mask)
+        if (index := left << half_bits | right) < count:
+            return index
+
+
+class RoundDataset(IterableDataset[Any]):
+    """Yields this lab's share of the present round without end. Pass it to Lab or LabCallback as `dataset`.
+
+    The shares of a round are disjoint, and in proportion to the labs' weights. They follow from the round's number and
+    roster alone, so a lab that joins or restarts needs no state. The first three arguments must be equal at all labs.
+
+    Args:
+        items: Anything with a length and an integer index, such as a list, a tensor or a datasets.Dataset.
+        items_per_round: The sum of a round's shares. Consecutive rounds then get different items until an epoch is
+            complete. None makes each round an epoch. A lab that exhausts its share repeats it.
+        seed: Selects the order of the items.
+        rank: This process's index among the `rank_count` that divide the share. The default is its rank in the Lab.
+    """
+
+    def __init__(
+        self,
+        items: Any,
+        items_per_round: int | None = None,
+        *,
+        seed: int = 0,
+        rank: int | None = None,
+        rank_count: int | None = None,
+    ) -> None:
+        self._items, self._seed, self._ranks = items, seed, (rank, rank_count)
+        self._round_size = len(items) if items_per_round is None else items_per_round
+        if not 1 <= self._round_size <= len(items):
+            raise ValueError(f"items_per_round is {self._round_size}, expected 1 to the {len(items)} of items")
+        if self._ranks != (None, None) and (rank is None or not 0 <= rank < (rank_count or 0)):
+            raise ValueError(f"rank is {rank} and rank_count is {rank_count}, expected 0 <= rank < rank_count")
+        self._share: torch.Tensor | None = None  # The round, start and stop, in memory that worker processes share.
+
+    def set_default_rank(self, rank: int, rank_count: int) -> None:
+        if self._ranks == (None, None):
+            self._ranks = rank, rank_count
+
+    def set_round(self, round_number: int, roster: Roster) -> None:
+        """Switch every iterator, also those of a DataLoader's workers, to the share of `round_number`."""
+        share = roster.compute_share(self._round_size)
+        if not share and roster.weights[roster.participant]:
+            raise ValueError(f"a round has {self._round_size} items, of which this lab's weight gives it none")
+        if self._share is None:
+            self._share = torch.zeros(3, dtype=torch.int64, device="cpu").share_memory_()
+        if share:  # A removed lab still loads its last model.
+            self._share[0] = 0  # A reader waits while the round is 0.
+            self._share[1], self._share[2] = share.start, share.stop
+            self._share[0] = round_number
+
+    def __iter__(self) -> Iterator[Any]:
+        if self._share is None:
+            raise ValueError("the RoundDataset has no round yet; pass it to Lab or LabCallback as `dataset`")
+        rank, rank_count, worker = self._ranks[0] or 0, self._ranks[1] or 1, get_worker_info()
+        first, stride = (
+            rank + rank_count * (worker.id if worker else 0),
+            rank_count * (worker.num_workers if worker else 1),
+        )
+        while True:
+            round_number, start, stop = self._share.tolist()
+            epoch, round_index = divmod(round_number - 1, len(self._items) // self._round_size)
+            for position in itertools.count(first, stride):
+                if not round_number or int(self._share[0]) != round_number:
+                    break
+                pass_index, offset = divmod(position, stop - start)
+                if position == stop - start and self._round_size < len(self._items):
+                    logger.warning(
+                        "round %d: repeating this lab's %d items; raise items_per_round", round_number, position
+                    )
+                if pass_index:
+                    offset = permute_index(offset, stop - start, f"{self._seed}/{round_number}/{pass_index}")
+                offset += round_index * self._round_size + start
+                yield self._items[permute_index(offset, len(self._items), f"{self._seed}/{epoch}")]

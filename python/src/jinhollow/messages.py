@@ -1,0 +1,89 @@
+"""The immutable values that pass between the training thread and the synchronizer's thread.
+
+Each time is a value of time.monotonic().
+"""
+
+import enum
+import math
+from dataclasses import dataclass, field
+
+from jinhollow.shard import Roster
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    """The certified decision on this lab's update in one round."""
+
+    round: int
+    accepted: bool
+    reason: str | None
+    """None if accepted; otherwise "missing", "rejected", "equivocation" or "banned"."""
+    model_moved: bool = field(default=True, compare=False)
+    """False if the round had too few updates, or a rollback or a skipped aggregate discarded them."""
+
+
+@dataclass(frozen=True)
+class Round:
+    """A round whose base, the certified weights that its update starts from, has been downloaded."""
+
+    number: int
+    base_hash: str
+    roster: Roster
+    period_seconds: float
+    is_paused: bool = False
+    was_published: bool = False
+    """Whether the node already had an update for the round, from an earlier trainer process."""
+    rollback_round: int = 0
+    """The last round that ended with a rollback, or 0."""
+
+
+@dataclass(frozen=True)
+class Submission:
+    """From the training thread: the snapshot of a round is complete, and belongs to the synchronizer."""
+
+    round_number: int
+    step_count: int
+    was_deferred: bool
+    """If so, the base must outlive the round unless the round has the update."""
+
+
+class UploadState(enum.Enum):
+    SENDING = enum.auto()
+    QUEUED = enum.auto()
+    """The node has stored the update and will deliver it. Only a RoundResult says whether it counts."""
+    LATE = enum.auto()
+    INVALID = enum.auto()
+
+
+@dataclass(frozen=True)
+class Upload:
+    round_number: int
+    state: UploadState
+    time: float
+    """When the upload ended, or while it is SENDING, until when it counts as making progress."""
+
+
+@dataclass(frozen=True)
+class NodeView:
+    """From the synchronizer: all that it knows. Each view replaces the previous one, so none has to be queued."""
+
+    round: Round | None = None
+    publish_time: float = math.inf
+    """When the snapshot is due. It leaves a margin for a slower upload than expected."""
+    last_publish_time: float = math.inf
+    """The same without the margin, in which a short update continues to train."""
+    confirmation_time: float = -math.inf
+    """The last time at which a current node had no newer model than the round's base."""
+    is_superseded: bool = False
+    """Whether the next model is being downloaded."""
+    upload: Upload | None = None
+    """The last upload, which may be that of an earlier round."""
+    results: tuple[RoundResult, ...] = ()
+    error: Exception | None = None
+    """Why no further round follows."""
+
+    def find_upload(self, round_number: int) -> Upload | None:
+        return self.upload if self.upload and self.upload.round_number == round_number else None
+
+    def find_exclusion_reason(self, round_number: int) -> str | None:
+        return next((result.reason for result in reversed(self.results) if result.round == round_number), None)

@@ -1,0 +1,350 @@
+"""Decides when a Lab publishes, waits and loads. It reads no clock, does no I/O and touches no tensor."""
+
+import enum
+import math
+from dataclasses import dataclass
+
+from jinhollow.errors import LabRemovedError, RunEndedError
+from jinhollow.estimates import StepEstimate
+from jinhollow.messages import NodeView, Round, Submission, UploadState
+from jinhollow.reporter import logger
+from jinhollow.weightstate import Contents, Ending, WeightState
+
+# An update with fewer than steps_per_round steps is short until it has this fraction of a period of training. It would
+# have the lab's full weight, so the other labs' updates could be clipped to its norm.
+_MIN_TRAINING_FRACTION = 1 / 3
+# By default close() waits for the round of its own update if the deadline is this near. Otherwise it waits only for
+# labs whose jobs end at the same time, and does not hold the GPUs for the rest of a long period.
+_NEAR_DEADLINE_SECONDS = 150.0
+_SHORT_CLOSE_SECONDS = 15.0
+# Beyond its timeout, close() waits for an upload only while that makes progress.
+_UPLOAD_STALL_SECONDS = 10.0
+# After SIGTERM: the same, and the time that steps wait for a round that can take them.
+_TERMINATION_SECONDS = 3.0
+_MAX_CONFIRMATION_AGE_SECONDS = 2.0
+
+
+@dataclass(frozen=True)
+class Options:
+    """The arguments of Lab that decide when it publishes and waits."""
+
+    steps_per_round: int | None
+    overlap: bool
+    close_timeout: float | None
+
+
+class Action(enum.IntEnum):
+    """What all ranks do next. Training continues only after CONTINUE."""
+
+    CONTINUE = 0
+    WAIT = 1
+    PUBLISH = 2
+    """Take a snapshot, and call record_snapshot."""
+    LOAD = 3
+    """Write WeightState.pending_source, and call WeightState.end_load."""
+    RETAIN_BASE = 4
+    """Keep the synchronizer from overwriting the base, which the final load reads."""
+    FAIL = 5
+    """Raise NodeView.error."""
+
+
+class Phase(enum.Enum):
+    TRAINING = enum.auto()
+    ENDING = enum.auto()
+    """The last model is being loaded, because the run has ended or the lab is removed."""
+    CLOSING = enum.auto()
+    """close() has yet to publish the last steps."""
+    DRAINING = enum.auto()
+    """close() has nothing more to publish."""
+    CLOSED = enum.auto()
+
+
+class Update(enum.Enum):
+    """The state of the present round's update."""
+
+    PENDING = enum.auto()
+    DEFERRED = enum.auto()
+    """It was short when it was due. It may still be complete by NodeView.last_publish_time."""
+    SKIPPED = enum.auto()
+    """It was not complete by then."""
+    SUBMITTED = enum.auto()
+    FOREIGN = enum.auto()
+    """An earlier trainer process has published it."""
+
+
+class Schedule:
+    """`now` is always a value of the clock of the NodeView."""
+
+    def __init__(self, options: Options, weights: WeightState) -> None:
+        self.phase, self.update = Phase.TRAINING, Update.PENDING
+        self.view = NodeView()
+        """The last view of the present round."""
+        self.submission: Submission | None = None
+        """The last one, which may be that of an earlier round."""
+        self.follows_refusal = False
+        """Whether the update before the present load was invalid or rejected."""
+        self._options, self._weights, self._steps = options, weights, StepEstimate()
+        self._step_start_time: float | None = None
+        self._has_stepped = False
+        self._has_new_step = False  # since the last CONTINUE or load
+        self._has_round_work = False  # Whether the loop has asked for work in the present round.
+        self._is_base_retained = False
+        self._snapshot_time = self._close_time = self._termination_time = math.inf
+
+    @property
+    def round(self) -> Round:
+        assert self.view.round
+        return self.view.round
+
+    def record_step(self, now: float, step_count: int | None) -> None:
+        """Optimizers.register_hooks describes `step_count`."""
+        seconds = 0.0
+        if step_count is not None and self._step_start_time is not None:
+            is_late = self.update != Update.SUBMITTED and now >= self.view.last_publish_time
+            seconds = now - self._step_start_time
+            seconds = self._steps.record_step(seconds, self.round.number, self.round.period_seconds, is_late=is_late)
+            seconds = seconds if self._has_stepped else 0  # A job's first step may include a compilation.
+            self._step_start_time, self._has_stepped = now, True
+        self._weights.record_steps(step_count or 0, seconds)
+        self._has_new_step = self._has_round_work = True
+
+    def record_snapshot(self, now: float, *, has_changed: bool) -> Submission | None:
+        """Return the message for the synchronizer, or None if the snapshot is invalid or equals the base."""
+        if self._weights.contents == Contents.INVALID or not has_changed:
+            self._weights.forget_steps()
+            return None
+        self.submission = Submission(self.round.number, self._weights.step_count, self.update != Update.PENDING)
+        self._weights.record_snapshot()
+        self.update, self._snapshot_time = Update.SUBMITTED, now
+        if self.phase == Phase.CLOSING:
+            self.phase = Phase.DRAINING
+        return self.submission
+
+    def begin_close(self, now: float) -> None:
+        # A loop that ends at the step that loads a round has asked for no work in that round.
+        self.phase, self._close_time = Phase.CLOSING if self._has_round_work else Phase.DRAINING, now
+
+    def begin_termination(self, now: float) -> None:
+        """Like begin_close, which it may follow, but publish all steps and do not wait for their round."""
+        self._close_time, self._termination_time = min(now, self._close_time), now
+        if self.phase in (Phase.TRAINING, Phase.ENDING):
+            self.phase = Phase.CLOSING if self.view.round else Phase.CLOSED
+
+    def must_back_up_snapshot(self, view: NodeView) -> bool:
+        """Report whether `view` ends a round whose snapshot only this lab keeps, so that a fault would discard it."""
+        if not self._has_next_round(view) or self.update != Update.SUBMITTED:
+            return False
+        assert view.round
+        return view.round.base_hash == self.round.base_hash and self._classify_ending(view) != Ending.DISCARDED
+
+    def choose_action(self, now: float, view: NodeView) -> Action:
+        if not self._has_next_round(view):
+            self.view = view
+        if self.phase == Phase.TRAINING:
+            action = self._choose_training_action(now, view)
+        elif self.phase == Phase.ENDING:
+            self.phase, action = Phase.TRAINING, Action.FAIL
+        else:
+            action = (
+                self._check_final_weights() if self.phase == Phase.CLOSED else self._choose_closing_action(now, view)
+            )
+        if action == Action.LOAD:
+            self._has_new_step, self._steps.follows_load = False, True
+        elif action == Action.CONTINUE:
+            self._has_new_step, self._step_start_time = False, now
+        return action
+
+    def _has_next_round(self, view: NodeView) -> bool:
+        return view.round is not None and (self.view.round is None or view.round.number > self.round.number)
+
+    def _choose_training_action(self, now: float, view: NodeView) -> Action:
+        self._defer_short_update(now)
+        must_wait = self._must_wait(now)
+        # Every load is followed by a step, even if the next model has arrived during a long evaluation.
+        if (must_wait or self._has_new_step) and self._has_next_round(view):
+            return self._enter_round(now, view)
+        if (must_wait or self._has_new_step) and view.error:
+            if not self.view.round or not isinstance(view.error, RunEndedError | LabRemovedError):
+                return Action.FAIL
+            self.phase = Phase.ENDING
+            self._weights.start_base_load()
+            return Action.LOAD
+        if must_wait:
+            return Action.WAIT
+        if self._weights.contents == Contents.INVALID:
+            self._weights.start_restore()
+            return Action.LOAD
+        return Action.PUBLISH if self._is_update_due(now) else Action.CONTINUE
+
+    def _can_publish(self) -> bool:
+        is_open = self.update in (Update.PENDING, Update.DEFERRED)
+        return is_open and self._weights.has_unpublished_steps and not self.round.is_paused
+
+    def _has_all_steps(self) -> bool:
+        return self._weights.step_count >= (self._options.steps_per_round or math.inf)
+
+    def _is_update_short(self) -> bool:
+        min_seconds = _MIN_TRAINING_FRACTION * self.round.period_seconds
+        return not self._has_all_steps() and self._weights.training_seconds < min_seconds
+
+    def _is_last_step(self, now: float) -> bool:
+        return now + self._steps.estimate_max_seconds(self.round.period_seconds) >= self.view.publish_time
+
+    def _defer_short_update(self, now: float) -> None:
+        if (
+            self.update == Update.PENDING
+            and self._can_publish()
+            and self._is_update_short()
+            and self._is_last_step(now)
+        ):
+            self.update = Update.DEFERRED
+        if self.update == Update.DEFERRED and now >= self.view.last_publish_time:
+            self.update, self._snapshot_time = Update.SKIPPED, now  # Overlap lasts for a period from now.
+
+    def _is_update_due(self, now: float) -> bool:
+        if not self._can_publish() or self._is_update_short():
+            return False
+        if self._has_new_step:
+            return self._has_all_steps() or self._is_last_step(now)
+        # The loop may end at this load, so it publishes only if another step would miss the round.
+        return now + self._steps.estimate_min_seconds() >= self.view.last_publish_time
+
+    def _must_wait(self, now: float) -> bool:
+        if not self.view.round:
+            return True
+        if self.round.is_paused:
+            return self._has_new_step  # The step that loaded the round returns, so that a loop at its end can close.
+        if self.update in (Update.PENDING, Update.DEFERRED):
+            return False
+        # The next round's update may be due at its first step, so a skipped update trains until it is not short.
+        must_train = self.update == Update.SKIPPED and self._is_update_short()
+        if not (self._options.overlap or must_train) or self._weights.contents == Contents.INVALID:
+            return True
+        # Steps on a stale model are bounded, so that a stalled network does not produce an oversized update.
+        if self._options.steps_per_round and 2 * self._weights.step_count >= self._options.steps_per_round - 1:
+            return True
+        return now - self._snapshot_time >= self.round.period_seconds
+
+    def _was_refused(self, view: NodeView) -> bool:
+        upload = view.find_upload(self.round.number)
+        is_invalid = upload is not None and upload.state == UploadState.INVALID
+        return is_invalid or view.find_exclusion_reason(self.round.number) == "rejected"
+
+    def _classify_ending(self, view: NodeView) -> Ending:
+        assert view.round
+        if self._was_refused(view) or view.round.rollback_round >= self.round.number:
+            return Ending.DISCARDED
+        if self.update != Update.SUBMITTED:
+            return Ending.MISSED if self.update == Update.PENDING else Ending.POSTPONED
+        assert self.submission
+        is_missing = view.find_exclusion_reason(self.round.number) == "missing"
+        return Ending.POSTPONED if self.submission.was_deferred and is_missing else Ending.SUBMITTED
+
+    def _enter_round(self, now: float, view: NodeView) -> Action:
+        assert view.round
+        ending, is_rolled_back = Ending.MISSED, False
+        if self.view.round:
+            ending, is_rolled_back = self._classify_ending(view), view.round.rollback_round >= self.round.number
+            self.follows_refusal = self._was_refused(view)
+        # Deferred steps belong to the next round, so close() publishes them.
+        self._has_round_work = ending == Ending.POSTPONED and self.update != Update.FOREIGN
+        if self._has_round_work:
+            logger.info("round %d: the update was too short; its steps go into the next one", self.round.number)
+            self.phase = Phase.CLOSING if self.phase == Phase.DRAINING else self.phase
+        self._weights.adopt_base(view.round.base_hash, ending, is_rolled_back=is_rolled_back)
+        self.view, self.update = view, Update.FOREIGN if view.round.was_published else Update.PENDING
+        self._snapshot_time = now
+        if view.round.is_paused:
+            logger.warning("round %d: the labs have paused the run; training waits until it resumes", view.round.number)
+        return Action.LOAD
+
+    def _choose_closing_action(self, now: float, view: NodeView) -> Action:
+        if self._has_next_round(view):
+            return self._enter_round(now, view)
+        if view.error and not isinstance(view.error, RunEndedError | LabRemovedError):
+            return Action.FAIL
+        if view.error:
+            if self._weights.has_unpublished_steps:
+                logger.warning("dropping %d steps, because %s", self._weights.step_count, view.error)
+            self.phase = Phase.CLOSED
+            self._weights.start_base_load()
+            return Action.LOAD
+        if self.phase == Phase.CLOSING and self._can_publish():
+            return Action.PUBLISH
+        is_terminating = self._termination_time < math.inf
+        must_wait = now < (self._get_termination_deadline() if is_terminating else self._get_close_deadline())
+        if self.update == Update.SKIPPED and self._weights.has_unpublished_steps and (is_terminating or not must_wait):
+            return Action.PUBLISH  # The deadline may be later than the advice.
+        if must_wait:
+            return Action.WAIT
+        if self.update == Update.SUBMITTED and not self._is_base_retained:
+            self._is_base_retained = True
+            return Action.RETAIN_BASE
+        self._finish_close(now)
+        return Action.LOAD
+
+    def _get_stall_time(self, stall_seconds: float) -> float:
+        """Return the time until which an upload in progress is awaited regardless of any timeout."""
+        upload = self.view.find_upload(self.round.number)
+        if self.update != Update.SUBMITTED or (upload and upload.state != UploadState.SENDING):
+            return -math.inf
+        stall_time = max(self._snapshot_time, upload.time if upload else 0) + stall_seconds
+        # A node that refuses every attempt has one period.
+        return min(stall_time, max(self._close_time, self._snapshot_time) + self.round.period_seconds)
+
+    def _get_termination_deadline(self) -> float:
+        awaits_round = self.phase == Phase.CLOSING and self._weights.has_unpublished_steps
+        deadline = self._termination_time + _TERMINATION_SECONDS if awaits_round else -math.inf
+        return max(deadline, self._get_stall_time(_TERMINATION_SECONDS))
+
+    def _get_close_deadline(self) -> float:
+        """Return the time until which close() waits for the next round."""
+        is_submitted, timeout = self.update == Update.SUBMITTED, self._options.close_timeout
+        has_waiting_steps = self.update in (Update.SKIPPED, Update.FOREIGN) and self._weights.has_unpublished_steps
+        awaits_round = is_submitted or has_waiting_steps
+        if not awaits_round and self.view.confirmation_time >= self._close_time:
+            return -math.inf
+        start_time = max(self._close_time, self._snapshot_time) if is_submitted else self._close_time
+        stall_time = self._get_stall_time(_UPLOAD_STALL_SECONDS)
+        if timeout is None and awaits_round and (not is_submitted or self._snapshot_time < self._close_time):
+            # The deadline is at most one period away, and the transfers may need another.
+            timeout = 2 * self.round.period_seconds + 2 * _NEAR_DEADLINE_SECONDS
+        elif timeout is None:
+            is_near = awaits_round and self.view.publish_time - start_time <= _NEAR_DEADLINE_SECONDS
+            is_transferring = stall_time > -math.inf or self.view.is_superseded
+            timeout = 2 * _NEAR_DEADLINE_SECONDS if is_near or is_transferring else _SHORT_CLOSE_SECONDS
+        if (upload := self.view.find_upload(self.round.number)) and upload.state != UploadState.SENDING:
+            start_time = max(start_time, upload.time)
+        return max(start_time + timeout, stall_time)
+
+    def _finish_close(self, now: float) -> None:
+        self.phase, self.follows_refusal = Phase.CLOSED, self._was_refused(self.view)
+        number, step_count = self.round.number, self._weights.step_count
+        if self.update == Update.SUBMITTED:
+            assert self.submission
+            upload = self.view.find_upload(number)
+            is_queued = upload is not None and upload.state == UploadState.QUEUED
+            step_count += 0 if is_queued else self.submission.step_count
+            outcome = "`jinhollow model export` writes its model later" if is_queued else "the node has not taken it"
+            logger.warning("round %d: closing before the round of the last update has ended; %s", number, outcome)
+        elif self.view.confirmation_time < self._close_time and (
+            self.view.is_superseded or now - self.view.confirmation_time > _MAX_CONFIRMATION_AGE_SECONDS
+        ):
+            logger.warning("round %d: closing without the node's confirmation that no newer model exists", number)
+        if step_count:
+            logger.warning("round %d: closing with %d steps that are not published", number, step_count)
+        if self.follows_refusal:
+            self._weights.invalidate_weights("the last update was refused")
+        self._weights.start_final_load()
+
+    def _check_final_weights(self) -> Action:
+        if self.view.round and self._weights.contents == Contents.INVALID:
+            self._weights.start_final_load()
+            return Action.LOAD
+        if self._weights.contents == Contents.TRAINED:
+            logger.warning(
+                "round %d: the certified model has not moved since training began, "
+                "so the module keeps this lab's own weights, which are not certified",
+                self.round.number,
+            )
+        return Action.CONTINUE

@@ -1,0 +1,167 @@
+"""RoundDataset gives the labs disjoint data in every round, whatever the roster was before."""
+
+import itertools
+import os
+import random
+from collections import defaultdict
+from pathlib import Path
+
+import lightning
+import pytest
+import torch
+import transformers
+from ranks import start_ranks
+from regression import INITIAL, Job, compute_loss
+from support import StartNetwork, run_labs
+from test_frameworks import RegressionModule
+from torch.utils.data import DataLoader
+
+import jinhollow
+import jinhollow.huggingface
+import jinhollow.lightning
+from jinhollow import RoundDataset
+from jinhollow.dataset import permute_index
+from jinhollow.shard import Roster, read_roster
+
+
+def list_share(round_number: int, roster: Roster, item_count: int, round_size: int, **options: int) -> list[int]:
+    (dataset := RoundDataset(range(item_count), round_size, **options)).set_round(round_number, roster)
+    return list(itertools.islice(dataset, len(roster.compute_share(round_size)) // options.get("rank_count", 1)))
+
+
+@pytest.mark.quick
+def test_permutation_is_complete_and_stable() -> None:
+    for count in (1, 2, 3, 4, 5, 17, 256, 1000):
+        assert sorted(permute_index(index, count, "key") for index in range(count)) == list(range(count))
+    # Labs with different releases must agree.
+    assert [permute_index(index, 10**12, "0/0") for index in range(2)] == [465292758707, 117635848322]
+
+
+@pytest.mark.quick
+def test_rounds_of_an_epoch_partition_items_in_proportion_to_changing_weights() -> None:
+    generator, epochs = random.Random(0), []
+    for first_round in (1, 6):
+        items = []
+        for round_number in range(first_round, first_round + 5):
+            weights = (1, *(generator.choice((0, 1, 3, 10)) for _ in range(generator.randrange(6))))
+            for participant in filter(weights.__getitem__, range(len(weights))):
+                share = list_share(round_number, Roster(weights, participant), 1000, 200)
+                assert abs(len(share) - 200 * weights[participant] / sum(weights)) < 1
+                items += share
+        epochs.append(items)
+    assert sorted(epochs[0]) == sorted(epochs[1]) == list(range(1000)) and set(epochs[0][:200]) != set(epochs[1][:200])
+
+
+@pytest.mark.quick
+def test_ranks_divide_share_and_lab_repeats_only_its_own(caplog: pytest.LogCaptureFixture) -> None:
+    share = list_share(2, roster := Roster((1, 1), 1), 100, 40)
+    assert [list_share(2, roster, 100, 40, rank=rank, rank_count=2) for rank in (0, 1)] == [share[::2], share[1::2]]
+    (dataset := RoundDataset(range(100), 40)).set_round(2, roster)
+    repeated = list(itertools.islice(dataset, 20, 40))
+    assert sorted(repeated) == sorted(share) and repeated != share and "raise items_per_round" in caplog.text
+
+
+@pytest.mark.quick
+def test_workers_follow_round() -> None:
+    (dataset := RoundDataset(range(1000), 100)).set_round(1, roster := Roster((1, 1), 0))
+    items = iter(DataLoader(dataset, batch_size=None, num_workers=2, prefetch_factor=1))
+    assert list(itertools.islice(items, 10)) == list_share(1, roster, 1000, 100)[:10]
+    dataset.set_round(2, roster)
+    later_items = set(itertools.islice(items, 2, 12))  # Each worker may have prefetched one.
+    assert len(later_items) == 10 and later_items <= set(list_share(2, roster, 1000, 100))
+
+
+@pytest.mark.quick
+def test_bad_arguments_are_named() -> None:
+    with pytest.raises(ValueError, match="items_per_round is 11"):
+        RoundDataset(range(10), 11)
+    with pytest.raises(ValueError, match="rank is 1 and rank_count is None"):
+        RoundDataset(range(10), rank=1)
+    with pytest.raises(ValueError, match="pass it to Lab"):
+        next(iter(RoundDataset(range(10))))
+    with pytest.raises(ValueError, match="gives it none"):
+        RoundDataset(range(10)).set_round(1, Roster((1, 100), 0))
+
+
+@pytest.mark.quick
+def test_shards_partition_data_among_members_that_train() -> None:
+    members = [{}, {"removed": True}, {"weight": 0}, {"weight": 8}, {}]
+    shards = [read_roster(members, participant).compute_shard() for participant in (0, 3, 4)]
+    assert [shard.select_items(list(range(7))) for shard in shards] == [[0, 3, 6], [1, 4], [2, 5]]
+
+
+def test_labs_stay_disjoint_through_removal_and_restart(start_network: StartNetwork) -> None:
+    nodes = start_network(INITIAL, lab_count=5, extra_scenario='[[change]]\nround = 1\nremove = "1"')
+
+    def train_lab(client: jinhollow.Client, index: int) -> dict[int, set[int]]:
+        job, items_by_round, shards = Job(index), defaultdict(set), []
+        while len(shards) < 2 or shards[-2].lab_count == 5:  # Lab 3 restarts after each round.
+            if index == 3 or not shards:
+                lab = job.open_lab(client, steps_per_round=5, dataset=(dataset := RoundDataset(range(20))))
+                items = iter(dataset)
+            shards.append(lab.shard)
+            items_by_round[lab.round] = set(itertools.islice(items, 5))
+            try:
+                job.run_steps(5)
+            except jinhollow.LabRemovedError:
+                break
+            if index == 3:
+                lab.close()
+        lab.abort()
+        return items_by_round
+
+    labs = run_labs(nodes, train_lab)
+    assert len(labs[1]) < len(labs[0])
+    for round_number in labs[0]:
+        assert sorted(item for lab in labs for item in lab.get(round_number, ())) == list(range(20))
+
+
+class RecordingModule(RegressionModule):
+    def __init__(self) -> None:
+        super().__init__()
+        self.items: list[int] = []
+
+    def forward(self, item: torch.Tensor) -> dict[str, torch.Tensor]:
+        self.items += item.tolist()
+        return {"loss": compute_loss(self.model)}
+
+    def training_step(self, batch: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+        return self(**batch)
+
+
+def train_two_rounds(stack: str) -> list[int]:
+    module, dataset = RecordingModule(), RoundDataset([{"item": item} for item in range(1000)], 500)
+    if stack == "trainer":
+        options = transformers.TrainingArguments(
+            "checkpoints", max_steps=10, per_device_train_batch_size=2, use_cpu=True
+        )
+        callback = jinhollow.huggingface.LabCallback(dataset=dataset, steps_per_round=5)
+        transformers.Trainer(module, options, train_dataset=dataset, callbacks=[callback]).train()
+    else:
+        lightning.Trainer(
+            accelerator="cpu",
+            devices=int(os.environ["WORLD_SIZE"]),
+            plugins=[lightning.pytorch.plugins.environments.TorchElasticEnvironment()],
+            max_steps=10,
+            limit_val_batches=0,
+            callbacks=[jinhollow.lightning.LabCallback(dataset=dataset, steps_per_round=5)],
+            logger=False,
+            enable_checkpointing=False,
+        ).fit(module, DataLoader(dataset, 2))
+    return module.items
+
+
+@pytest.mark.parametrize("stack", ["trainer", "lightning"])
+def test_ranks_of_framework_follow_round(start_network: StartNetwork, tmp_path: Path, stack: str) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        with (job := Job(seed)).open_lab(client, steps_per_round=5):
+            job.run_steps(10)
+
+    nodes = start_network(INITIAL)
+    with start_ranks(nodes[3], tmp_path, 2, train_two_rounds, stack) as wait_for_ranks:
+        run_labs(nodes[:3], train_lab)
+        ranks = wait_for_ranks()
+    first, second = (set(list_share(number, Roster((1, 1, 1, 1), 3), 1000, 500)) for number in (1, 2))
+    assert len(set(ranks[0] + ranks[1])) == 40
+    for items in ranks:  # Both frameworks prefetch a batch.
+        assert set(items[:10]) <= first and set(items[10:12]) <= first | second and set(items[12:]) <= second

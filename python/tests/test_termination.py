@@ -1,0 +1,214 @@
+"""On SIGTERM a job publishes what it has and stops within 10 s, and the program's handler stays in place."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import lightning
+import pytest
+import torch
+import transformers
+from pretrained import create_language_model
+from ranks import start_ranks
+from regression import INITIAL, Job
+from support import TIMEOUT_SECONDS, StartNetwork
+from test_frameworks import RegressionModule
+from torch import distributed, nn
+from torch.distributed import fsdp
+
+import jinhollow.huggingface
+import jinhollow.lightning
+from jinhollow.termination import EXIT_CODE, watcher
+
+MAX_SECONDS = 10
+
+SCRIPT = """
+import signal, sys, time
+from regression import Job
+
+mode, job, is_stopping = sys.argv[1], Job(), False
+def handle_signal(*_):
+    global is_stopping
+    is_stopping = mode != "ignored_flag"
+    if mode == "exit":
+        sys.exit(0)
+if mode in ("exit", "flag", "ignored_flag"):
+    signal.signal(signal.SIGTERM, handle_signal)
+lab = job.open_lab(None, steps_per_round=5 if mode.startswith("waiting") else None)
+if mode == "waiting_with_later_flag":
+    signal.signal(signal.SIGTERM, handle_signal)
+job.run_steps(4)
+print(flush=True)
+if mode == "long_gap":
+    time.sleep(1000)
+while not is_stopping and mode != "closing":
+    job.run_steps(1)
+    time.sleep(0.01)
+assert mode == "closing" or signal.getsignal(signal.SIGTERM) is handle_signal
+lab.close()
+"""
+
+
+@pytest.mark.parametrize(
+    "exit_codes",
+    [
+        {"default": EXIT_CODE, "waiting": EXIT_CODE, "closing": EXIT_CODE, "long_gap": EXIT_CODE},
+        {"exit": 0, "flag": 0, "waiting_with_later_flag": 0, "ignored_flag": EXIT_CODE},
+    ],
+    ids=["no handler", "own handler"],
+)
+def test_plain_loop_publishes_and_exits(start_network: StartNetwork, exit_codes: dict[str, int]) -> None:
+    nodes = start_network(INITIAL, lab_count=len(exit_codes) + 1)  # The last lab keeps the round open.
+    for node, (mode, exit_code) in zip(nodes, exit_codes.items(), strict=False):
+        options = {"cwd": Path(__file__).parent, "env": node.get_environment(), "stdout": subprocess.PIPE}
+        with subprocess.Popen([sys.executable, "-c", SCRIPT, mode], **options) as process, ExitStack() as stack:
+            stack.callback(process.kill)
+            process.stdout.readline()
+            time.sleep(1)
+            process.terminate()
+            assert (mode, process.wait(MAX_SECONDS)) == (mode, exit_code)
+        status = node.create_client().get_status()
+        assert (mode, status.round, status.published) == (mode, 1, True)
+
+
+def run_plain_loop(stack: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
+    distributed.init_process_group("gloo")
+    job = Job(distributed.get_rank())
+    if stack == "fsdp":
+        fsdp.fully_shard(job.model, mesh=distributed.init_device_mesh("cpu", (2,)))
+        job.optimizer = torch.optim.Adam(job.model.parameters())
+    else:
+        job.model = nn.parallel.DistributedDataParallel(job.model)
+    with job.open_lab(None, **options):
+        start_timer()
+        job.run_steps(10**6)
+
+
+def run_trainer(stack: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
+    arguments = transformers.TrainingArguments(
+        "checkpoints", max_steps=10**6, use_cpu=True, enable_jit_checkpoint=stack == "trainer with checkpoint"
+    )
+    dataset = [{"input_ids": row, "labels": row} for row in torch.randint(256, (64, 8))]
+    timer = transformers.TrainerCallback()
+    timer.on_step_end = start_timer
+    callbacks = [jinhollow.huggingface.LabCallback(**options), timer]
+    transformers.Trainer(create_language_model(), arguments, train_dataset=dataset, callbacks=callbacks).train()
+    assert list(Path("checkpoints").glob("checkpoint-*/model.safetensors"))
+
+
+def run_lightning(_: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
+    lightning.Trainer(
+        accelerator="cpu",
+        devices=int(os.environ["WORLD_SIZE"]),
+        plugins=[lightning.pytorch.plugins.environments.TorchElasticEnvironment()],
+        max_epochs=1,
+        limit_val_batches=0,
+        callbacks=[
+            jinhollow.lightning.LabCallback(**options),
+            lightning.pytorch.callbacks.LambdaCallback(on_train_batch_end=start_timer),
+        ],
+        logger=False,
+        enable_checkpointing=False,
+        enable_progress_bar=False,
+    ).fit(RegressionModule(), torch.utils.data.DataLoader(range(10**6)))
+
+
+def measure_termination(stack: str, signalled_ranks: tuple[int, ...], options: dict[str, Any]) -> tuple[str, float]:
+    """Return how the training ends, and the time from 2 s after its start, when it gets SIGTERM."""
+    signal_times: list[float] = []
+
+    def start_timer(*_: object, **__: object) -> None:
+        if not signal_times:
+            signal_times.append(time.monotonic() + 2)
+            if int(os.environ["RANK"]) in signalled_ranks:
+                threading.Timer(2, os.kill, (os.getpid(), signal.SIGTERM)).start()
+
+    run_job = {"trainer": run_trainer, "lightning": run_lightning}.get(stack.split()[0], run_plain_loop)
+    try:
+        run_job(stack, start_timer, options)
+    except SystemExit:
+        return "exit", time.monotonic() - signal_times[0]
+    return "return", time.monotonic() - signal_times[0]
+
+
+@pytest.mark.parametrize(
+    ("stack", "rank_count", "signalled_ranks"),
+    [
+        ("ddp", 2, (1,)),
+        ("fsdp", 2, (0, 1)),
+        ("trainer", 2, (0, 1)),
+        ("trainer with checkpoint", 1, (0,)),
+        ("lightning", 1, (0,)),
+        ("lightning", 2, (0, 1)),
+    ],
+)
+def test_job_publishes_and_stops_in_training_and_in_wait(
+    start_network: StartNetwork, tmp_path: Path, stack: str, rank_count: int, signalled_ranks: tuple[int, ...]
+) -> None:
+    nodes = start_network(create_language_model() if stack.startswith("trainer") else INITIAL)
+    for node, options in zip(nodes, ({}, {"steps_per_round": 3}), strict=False):
+        with start_ranks(node, tmp_path, rank_count, measure_termination, stack, signalled_ranks, options) as wait:
+            endings, seconds = zip(*wait(), strict=True)
+        assert set(endings) == {"return" if stack == "trainer with checkpoint" else "exit"}
+        assert max(seconds) < MAX_SECONDS and node.create_client().get_status().published
+
+
+def exit_in_different_steps() -> None:
+    distributed.init_process_group("gloo")
+    job = Job(distributed.get_rank())
+    job.model = nn.parallel.DistributedDataParallel(job.model)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    with pytest.raises(SystemExit), job.open_lab(None):
+        job.run_steps(3)
+        if distributed.get_rank() == 0:
+            job.optimizer.register_step_pre_hook(lambda *_: signal.raise_signal(signal.SIGTERM))
+            job.optimizer.step()
+        signal.raise_signal(signal.SIGTERM)
+
+
+def test_rank_zero_publishes_alone_if_handler_raises(start_network: StartNetwork, tmp_path: Path) -> None:
+    node = start_network(INITIAL)[0]
+    with start_ranks(node, tmp_path, 2, exit_in_different_steps) as wait_for_ranks:
+        wait_for_ranks()
+    assert node.create_client().get_status().published
+
+
+@pytest.fixture
+def owner() -> Iterator[object]:
+    watcher._remove_hooks()  # An earlier test may have left a Lab open.
+    yield (owner := object())
+    watcher.acknowledge_signal()
+    watcher.remove_owner(owner)
+    assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL and signal.set_wakeup_fd(-1) == -1
+
+
+@pytest.mark.quick
+def test_forked_worker_dies_of_its_own_signal(owner: object) -> None:
+    watcher.add_owner(owner, may_interrupt=False)
+    worker = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=(signal.SIGTERM,))
+    worker.start()
+    worker.join(TIMEOUT_SECONDS)
+    assert worker.exitcode == -signal.SIGTERM and not watcher.poll_signal()
+
+
+@pytest.mark.quick
+def test_event_loop_keeps_its_handler(owner: object) -> None:
+    async def receive_signal() -> None:
+        received = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, received.set)
+        watcher.add_owner(owner, may_interrupt=False)
+        signal.raise_signal(signal.SIGTERM)
+        assert watcher.poll_signal()
+        watcher.remove_owner(owner)
+        await asyncio.wait_for(received.wait(), TIMEOUT_SECONDS)
+
+    asyncio.run(receive_signal())
