@@ -250,6 +250,24 @@ paths:
                         steps: {$ref: "#/components/schemas/Count", description: "What the lab reported in its update's metadata, or 0."}
                         clip_factor: {type: number, description: The share of the update's norm that clipping kept.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rounds/{round}/progress:
+    get:
+      operationId: getProgress
+      summary: The number of outer steps from which a finalized round's model descends. Every node gives the same answer.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      responses:
+        "200":
+          description: A round that did not move the model adds none, and a rollback returns to its target's count.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [round, step_count]
+                properties:
+                  round: {$ref: "#/components/schemas/Count"}
+                  step_count: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/loss:
     put:
       operationId: reportLoss

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
@@ -62,6 +63,7 @@ type Server struct {
 	history      history
 	recentRounds recentRoundCache
 	keyRefusal   keyRefusal
+	stepCounter  ledger.StepCounter
 }
 
 // NewServer returns the API of n. It accepts requests that carry one of tokens.

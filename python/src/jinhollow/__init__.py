@@ -5,6 +5,7 @@ from jinhollow.dataset import RoundDataset
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.lab import Lab, Timings
 from jinhollow.messages import RoundResult
+from jinhollow.scheduler import RoundScheduler
 from jinhollow.shard import Shard
 from jinhollow.waiter import get_shard
 from jinhollow.weights import load_model, save_model
@@ -18,6 +19,7 @@ __all__ = [
     "ModelMismatchError",
     "RoundDataset",
     "RoundResult",
+    "RoundScheduler",
     "RunEndedError",
     "Shard",
     "Status",

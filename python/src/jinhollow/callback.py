@@ -1,6 +1,6 @@
 """What the callbacks of the training frameworks share."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import torch
@@ -10,6 +10,7 @@ from torch.optim import Optimizer
 from jinhollow.errors import RunEndedError
 from jinhollow.lab import Lab
 from jinhollow.reporter import logger
+from jinhollow.scheduler import RoundScheduler
 
 
 class CallbackLab(Lab):
@@ -58,6 +59,7 @@ class BaseCallback:
         self,
         model: nn.Module,
         optimizer: Optimizer | Sequence[Optimizer],
+        schedulers: Iterable[object],
         log_to_framework: Callable[[dict[str, float]], None],
     ) -> None:
         def log_metrics(metrics: dict[str, float], round_number: int) -> None:
@@ -68,4 +70,5 @@ class BaseCallback:
         if self.lab:
             self.lab.abort()  # The previous training run may have ended with an exception.
         options: dict[str, Any] = self._options | {"log_metrics": log_metrics}
+        options.setdefault("scheduler", [one for one in schedulers if isinstance(one, RoundScheduler)])
         self.lab = CallbackLab(model, optimizer, **options)

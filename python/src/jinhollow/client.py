@@ -146,6 +146,10 @@ class Client:
         """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""
         return self.get_json(f"/v1/rounds/{round_number}/contributions")["labs"]
 
+    def get_model_step_count(self, round_number: int) -> int:
+        """Return the number of outer steps from which the model of a finalized round descends."""
+        return int(self.get_json(f"/v1/rounds/{round_number}/progress")["step_count"])
+
     def publish_update(self, round_number: int, update: Body) -> str:
         """Queue base minus trained weights, as safetensors, and return the payload hash. A retry is idempotent."""
         result = _decode_json(self._send("PUT", f"/v1/rounds/{round_number}/update", update))

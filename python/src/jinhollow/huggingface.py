@@ -46,7 +46,8 @@ class LabCallback(BaseCallback, TrainerCallback):
 
         if (dataset := self._options.get("dataset")) is not None:
             dataset.set_default_rank(0, 1)  # The Trainer divides the batches among the ranks.
-        self._open_lab(kwargs["model"], kwargs["optimizer"], log_metrics)
+        scheduler = getattr(kwargs["lr_scheduler"], "scheduler", kwargs["lr_scheduler"])  # Accelerate may wrap it.
+        self._open_lab(kwargs["model"], kwargs["optimizer"], [scheduler], log_metrics)
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         assert self.lab

@@ -25,6 +25,7 @@ from jinhollow.optimizers import Optimizers
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options
+from jinhollow.scheduler import RoundScheduler
 from jinhollow.shard import Shard
 from jinhollow.termination import EXIT_CODE, GRACE_SECONDS, watcher
 from jinhollow.waiter import wait_until_current
@@ -94,6 +95,7 @@ class Lab:
             round, in evaluation mode and without gradients. It returns their loss, or named metrics.
         log_metrics: Called as log_metrics(metrics, round) on rank 0 with the metrics and the outcome of each round.
         dataset: A RoundDataset, which then follows the rounds.
+        scheduler: A RoundScheduler, or one per optimizer, which then follows the certified progress.
         close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
             does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
@@ -117,6 +119,7 @@ class Lab:
         evaluate: Callable[[nn.Module, int], Evaluation] | None = None,
         log_metrics: Callable[[dict[str, float], int], object] | None = None,
         dataset: RoundDataset | None = None,
+        scheduler: RoundScheduler | Sequence[RoundScheduler] = (),
         close_timeout: float | None = None,
         recipe: bytes | None = None,
         model_directory: str | os.PathLike[str] | None = None,
@@ -135,6 +138,7 @@ class Lab:
         """This lab's index among the members that train in `round`, and their number."""
         self._has_loaded_certified_weights = False
         self._model, self._evaluate, self._log_metrics, self._dataset = model, evaluate, log_metrics, dataset
+        self._schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._loaded_round = self._logged_result_count = 0
         self._replicas = replicas = Replicas(model, process_group)
         self._control = replicas.control
@@ -158,7 +162,7 @@ class Lab:
                 options = Options(
                     steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
                 )
-                self._leader = Leader(self._exchange.host, waiter, options)
+                self._leader = Leader(self._exchange.host, waiter, options, counts_steps=bool(self._schedulers))
             self._synchronize()
             if self._state == _State.TERMINATED:
                 raise SystemExit(EXIT_CODE)
@@ -351,7 +355,7 @@ class Lab:
     def _load_model(self) -> None:
         is_new_round, error = self.round > self._loaded_round, None
         if is_new_round:
-            self._follow_roster()
+            self._follow_round()
         load = self._leader.describe_load() if self._leader else None
         with self._exchange.load_weights(self.round, load, is_new_round=is_new_round):
             if is_new_round and self._evaluate and self._state == _State.OPEN:
@@ -361,12 +365,14 @@ class Lab:
         if error:
             raise error
 
-    def _follow_roster(self) -> None:
-        roster = self._control.broadcast_object(self._leader.schedule.round.roster if self._leader else None)
-        assert roster
-        shard = roster.compute_shard()
+    def _follow_round(self) -> None:
+        open_round = self._control.broadcast_object(self._leader.schedule.round if self._leader else None)
+        assert open_round
+        shard = open_round.roster.compute_shard()
+        for scheduler in self._schedulers:
+            self._control.call_deferred(scheduler.set_model_step_count, open_round.model_step_count)
         if self._dataset is not None:
-            self._control.call_deferred(self._dataset.set_round, self.round, roster)
+            self._control.call_deferred(self._dataset.set_round, self.round, open_round.roster)
         elif self._loaded_round and shard != self.shard and self._leader:
             message = (
                 "round %d: lab.shard is now %s; data from an earlier shard is another lab's too, so use RoundDataset"

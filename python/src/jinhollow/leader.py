@@ -18,7 +18,7 @@ _WAIT_SECONDS = 0.1
 class Leader:
     """Only the training thread calls it."""
 
-    def __init__(self, host: HostWeights, waiter: NodeWaiter, options: Options) -> None:
+    def __init__(self, host: HostWeights, waiter: NodeWaiter, options: Options, *, counts_steps: bool) -> None:
         self.weights = WeightState()
         self.schedule = Schedule(options, self.weights)
         self.base: Tensors = {}
@@ -26,7 +26,7 @@ class Leader:
         self._snapshot = host.snapshot
         self._backup: WeightBackup | None = None
         waiter.is_starting = False
-        self.synchronizer = Synchronizer(waiter, host.binding, host.snapshot)
+        self.synchronizer = Synchronizer(waiter, host.binding, host.snapshot, counts_steps=counts_steps)
 
     def record_step(self, step_count: int | None) -> None:
         self.synchronizer.step_time = now = time.monotonic()

@@ -41,7 +41,8 @@ class LabCallback(BaseCallback, Callback):
             for logger in trainer.loggers:
                 logger.log_metrics(metrics, trainer.global_step)
 
-        self._open_lab(pl_module, trainer.optimizers, log_metrics)
+        schedulers = [config.scheduler for config in trainer.lr_scheduler_configs]
+        self._open_lab(pl_module, trainer.optimizers, schedulers, log_metrics)
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1
 

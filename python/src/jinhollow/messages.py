@@ -35,6 +35,8 @@ class Round:
     """Whether the node already had an update for the round, from an earlier trainer process."""
     rollback_round: int = 0
     """The last round that ended with a rollback, or 0."""
+    model_step_count: int = 0
+    """The outer steps from which the base descends. It is fetched only for a RoundScheduler."""
 
 
 @dataclass(frozen=True)

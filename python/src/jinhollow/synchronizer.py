@@ -11,6 +11,7 @@ import time
 from concurrent import futures
 from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
+from functools import partial
 from http.client import HTTPResponse
 from typing import Any
 
@@ -69,7 +70,7 @@ class Synchronizer:
     the snapshot and the base, and the first NodeView of a later round returns the snapshot with that round's base.
     """
 
-    def __init__(self, waiter: NodeWaiter, binding: ModelBinding, snapshot: Tensors) -> None:
+    def __init__(self, waiter: NodeWaiter, binding: ModelBinding, snapshot: Tensors, *, counts_steps: bool) -> None:
         self.latest: tuple[NodeView, Tensors] = NodeView(), {}
         """The newest view, and the base of its round. Rounds with equal `base_hash` share that object."""
         self.step_time = -math.inf
@@ -79,7 +80,7 @@ class Synchronizer:
         self._submissions: queue.SimpleQueue[Submission] = queue.SimpleQueue()
         self._upload_estimate: UploadEstimate | None = None
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
-        self._open_time = math.inf
+        self._open_time, self._counts_steps = math.inf, counts_steps
         self._next_result_round = 0
         self._base_claim = threading.Lock()  # Held from the start of an overwrite until its view, or by retain_base.
         self._is_overwriting_base = False
@@ -197,6 +198,8 @@ class Synchronizer:
         """Return the arguments of _announce_view for the round after the finalized one, or none without its base."""
         self._announce_view(is_superseded=True)
         try:
+            fetch_step_count = partial(self._client.get_model_step_count, status.finalized_round)
+            model_step_count = self._waiter.retry_request(fetch_step_count) if self._counts_steps else 0
             base = self._download_base(status, may_overwrite=may_overwrite)
         except ApiError as error:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
@@ -206,10 +209,11 @@ class Synchronizer:
             number=status.finalized_round + 1,
             base_hash=status.model_hash,
             roster=read_roster(network["members"], status.participant),
-            period_seconds=status.round_period_seconds or network["round_period_seconds"],
+            period_seconds=status.round_period_seconds,
             is_paused=_is_paused(status, network),
             was_published=status.published,
             rollback_round=status.last_rollback["agreed_round"] if status.last_rollback else 0,
+            model_step_count=model_step_count,
         )
         if not self._upload_estimate:
             self._upload_estimate = UploadEstimate(

@@ -1,0 +1,46 @@
+"""A learning-rate schedule that all labs share."""
+
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+
+class RoundScheduler(LRScheduler):
+    """Multiplies the initial learning rates by `compute_factor(model_step_count)`. Pass it to Lab as `scheduler`.
+
+    `model_step_count` is the number of rounds whose outer step the certified model contains, so a lab that joins or
+    restarts has everyone's learning rate. A LabCallback finds the scheduler itself. Calling step() is optional.
+    """
+
+    def __init__(self, optimizer: Optimizer, compute_factor: Callable[[int], float]) -> None:
+        self.model_step_count: int | None = None
+        self._compute_factor = compute_factor
+        super().__init__(optimizer)
+        optimizer.register_step_pre_hook(torch.compiler.disable(self._prepare_step))
+
+    def set_model_step_count(self, model_step_count: int) -> None:
+        self.model_step_count = model_step_count
+        self.step()
+
+    def step(self, epoch: int | None = None) -> None:
+        factor = self._compute_factor(self.model_step_count or 0)
+        self._last_lr = [base_rate * factor for base_rate in self.base_lrs]
+        for group, rate in zip(self.optimizer.param_groups, self._last_lr, strict=True):
+            if isinstance(group["lr"], torch.Tensor):  # A CUDA graph or a compiled step reads this memory.
+                group["lr"].fill_(rate)
+            else:
+                group["lr"] = rate
+
+    def state_dict(self) -> dict[str, Any]:
+        return {}
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        """Ignore a checkpoint, whose progress is stale."""
+
+    def _prepare_step(self, *_: object) -> None:
+        if self.model_step_count is None:
+            raise ValueError("the RoundScheduler has no certified progress; pass it to Lab as `scheduler`")
+        self.step()  # The optimizer may have loaded the learning rate of a checkpoint.
