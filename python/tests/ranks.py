@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import pickle
+import signal
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -24,8 +25,11 @@ def _run_rank(environment: dict[str, str], directory: Path, function: Callable[.
     os.environ.update(environment)
     os.chdir(directory)
     torch.manual_seed(100 + int(environment["RANK"]))
-    # The pool's own pickler would pass tensors as file descriptors of a process that exits.
-    return pickle.dumps(function(*arguments))
+    try:
+        # The pool's own pickler would pass tensors as file descriptors of a process that exits.
+        return pickle.dumps(function(*arguments))
+    finally:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The pool stops its processes with it.
 
 
 @contextmanager

@@ -10,6 +10,7 @@ import lightning
 import pytest
 import torch
 import transformers
+from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from ranks import start_ranks
 from regression import INITIAL, Job, compute_loss
 from support import StartNetwork, run_labs
@@ -141,7 +142,7 @@ def train_two_rounds(stack: str) -> list[int]:
         lightning.Trainer(
             accelerator="cpu",
             devices=int(os.environ["WORLD_SIZE"]),
-            plugins=[lightning.pytorch.plugins.environments.TorchElasticEnvironment()],
+            plugins=[TorchElasticEnvironment()],
             max_steps=10,
             limit_val_batches=0,
             callbacks=[jinhollow.lightning.LabCallback(dataset=dataset, steps_per_round=5)],

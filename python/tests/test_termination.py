@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -17,6 +18,7 @@ import lightning
 import pytest
 import torch
 import transformers
+from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from pretrained import create_language_model
 from ranks import start_ranks
 from regression import INITIAL, Job
@@ -101,15 +103,19 @@ def run_trainer(stack: str, start_timer: Callable[..., None], options: dict[str,
     timer = transformers.TrainerCallback()
     timer.on_step_end = start_timer
     callbacks = [jinhollow.huggingface.LabCallback(**options), timer]
-    transformers.Trainer(create_language_model(), arguments, train_dataset=dataset, callbacks=callbacks).train()
-    assert list(Path("checkpoints").glob("checkpoint-*/model.safetensors"))
+    trainer = transformers.Trainer(create_language_model(), arguments, train_dataset=dataset, callbacks=callbacks)
+    try:
+        trainer.train()
+    finally:
+        assert any(Path("checkpoints").glob("checkpoint-*/model.safetensors")) == arguments.enable_jit_checkpoint
+        shutil.rmtree("checkpoints", ignore_errors=True)
 
 
 def run_lightning(_: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
     lightning.Trainer(
         accelerator="cpu",
         devices=int(os.environ["WORLD_SIZE"]),
-        plugins=[lightning.pytorch.plugins.environments.TorchElasticEnvironment()],
+        plugins=[TorchElasticEnvironment()],
         max_epochs=1,
         limit_val_batches=0,
         callbacks=[
@@ -158,7 +164,7 @@ def test_job_publishes_and_stops_in_training_and_in_wait(
     for node, options in zip(nodes, ({}, {"steps_per_round": 3}), strict=False):
         with start_ranks(node, tmp_path, rank_count, measure_termination, stack, signalled_ranks, options) as wait:
             endings, seconds = zip(*wait(), strict=True)
-        assert set(endings) == {"return" if stack == "trainer with checkpoint" else "exit"}
+        assert set(endings) == {"exit"} or stack == "trainer with checkpoint"  # The Trainer's handler ends train().
         assert max(seconds) < MAX_SECONDS and node.create_client().get_status().published
 
 
@@ -193,7 +199,7 @@ def owner() -> Iterator[object]:
 
 @pytest.mark.quick
 def test_forked_worker_dies_of_its_own_signal(owner: object) -> None:
-    watcher.add_owner(owner, may_interrupt=False)
+    watcher.add_owner(owner)
     worker = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=(signal.SIGTERM,))
     worker.start()
     worker.join(TIMEOUT_SECONDS)
@@ -205,7 +211,7 @@ def test_event_loop_keeps_its_handler(owner: object) -> None:
     async def receive_signal() -> None:
         received = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, received.set)
-        watcher.add_owner(owner, may_interrupt=False)
+        watcher.add_owner(owner)
         signal.raise_signal(signal.SIGTERM)
         assert watcher.poll_signal()
         watcher.remove_owner(owner)

@@ -33,6 +33,8 @@ from jinhollow.weightstate import Contents
 
 # A rank whose evaluation has failed waits this long for the others, which may be inside a collective operation of it.
 _EVALUATION_ERROR_SECONDS = 30.0
+# An interrupted sharded model cannot be published, so a step has until shortly before the usual SIGKILL, after 30 s.
+_SHARDED_INTERRUPT_SECONDS = 25.0
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
 Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
@@ -152,7 +154,7 @@ class Lab:
         self._exit_time = 0.0
         if dataset is not None:
             dataset.set_default_rank(self._control.rank, self._control.rank_count)
-        watcher.add_owner(self, may_interrupt=replicas.is_complete)
+        watcher.add_owner(self, GRACE_SECONDS if replicas.is_complete else _SHARDED_INTERRUPT_SECONDS)
         try:
             waiter = wait_until_current(self._control, client)
             self._exchange = WeightExchange(
@@ -288,6 +290,7 @@ class Lab:
         if self._state == _State.OPEN:
             self._run_actions()
             if self._state != _State.OPEN and watcher.has_default_action:
+                watcher.remove_owner(self)
                 raise SystemExit(EXIT_CODE)
         elif self._state == _State.TERMINATED and self._control.find_maximum(time.monotonic() >= self._exit_time):
             raise SystemExit(EXIT_CODE)

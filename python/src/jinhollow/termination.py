@@ -20,7 +20,7 @@ class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
     def __init__(self) -> None:
-        self._owners: dict[object, bool] = {}  # whether each may be interrupted
+        self._owners: dict[object, float] = {}  # the `interrupt_seconds` of each
         self._sockets: tuple[socket.socket, ...] = ()
         self._previous_descriptor = -1
         self._has_signal = self._is_acknowledged = False
@@ -31,8 +31,8 @@ class _Watcher:
         """Whether the program has no handler of its own, and so expects the signal to end the process."""
         return signal.getsignal(signal.SIGTERM) == self._handle_signal
 
-    def add_owner(self, owner: object, *, may_interrupt: bool) -> None:
-        """With `may_interrupt`, the default action raises SystemExit if nobody acknowledges within GRACE_SECONDS."""
+    def add_owner(self, owner: object, interrupt_seconds: float = GRACE_SECONDS) -> None:
+        """The default action raises SystemExit unless the signal is acknowledged within `interrupt_seconds`."""
         if threading.current_thread() is not threading.main_thread():
             return
         if not self._owners:
@@ -43,7 +43,7 @@ class _Watcher:
             self._previous_descriptor = signal.set_wakeup_fd(self._sockets[1].fileno(), warn_on_full_buffer=False)
         if signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             signal.signal(signal.SIGTERM, self._handle_signal)
-        self._owners[owner] = may_interrupt
+        self._owners[owner] = interrupt_seconds
 
     def remove_owner(self, owner: object) -> None:
         if self._owners.pop(owner, None) is None or self._owners:
@@ -75,17 +75,17 @@ class _Watcher:
             self._remove_hooks()
             signal.raise_signal(signal.SIGTERM)
         self._has_signal = True
-        if self._is_acknowledged or not all(self._owners.values()):
+        if self._is_acknowledged:
             return
         if self._interrupt_time is None:
-            self._interrupt_time = time.monotonic() + GRACE_SECONDS
-            threading.Thread(target=self._repeat_signal, name="jinhollow-sigterm", daemon=True).start()
+            self._interrupt_time = time.monotonic() + (seconds := max(self._owners.values()))
+            threading.Thread(target=self._repeat_signal, args=(seconds,), name="jinhollow-sigterm", daemon=True).start()
         elif time.monotonic() >= self._interrupt_time:
             self.acknowledge_signal()
             raise SystemExit(EXIT_CODE)
 
-    def _repeat_signal(self) -> None:
-        time.sleep(GRACE_SECONDS)
+    def _repeat_signal(self, seconds: float) -> None:
+        time.sleep(seconds)
         if self._has_signal and not self._is_acknowledged:
             signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGTERM)
 
