@@ -78,8 +78,8 @@ func (c *Chain) Close() error {
 // GetHead returns the current end of the chain.
 func (c *Chain) GetHead() *Head { return c.head.Load() }
 
-// GetArchive returns the stored certificates and evidence. Only AddDecision and
-// AddModel may add certificates to it.
+// GetArchive returns the stored certificates and evidence. Only the Chain
+// may add certificates to it.
 func (c *Chain) GetArchive() *store.Archive { return c.archive.Load() }
 
 // AddDecision verifies and stores the decision of the round in progress or of

@@ -3,6 +3,8 @@ package chain
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -30,6 +32,78 @@ func mustOpen(t *testing.T, disk store.FS, network testnetwork.Network) *Chain {
 	}
 	t.Cleanup(func() { c.Close() })
 	return c
+}
+
+func TestBatchStoresItsValidPrefixAndSurvivesAFailureAtAnyWrite(t *testing.T) {
+	const roundCount, invalidRound = 140, 135 // The batch spans two segments.
+	network := testnetwork.New(5, 4)
+	source := mustOpen(t, memoryfs.New(), network)
+	heads := []*Head{source.GetHead()}
+	var decisions []certificate.Decision
+	var models []certificate.Model
+	for round := 1; round <= roundCount; round++ {
+		table, amendment := make(certificate.Table, 5), ""
+		if round == 130 {
+			table[4].Kind, amendment = certificate.Equivocation, "[settings]\nban_rounds = 3\n"
+		}
+		decision, model := certifyRound(network, source.GetHead(), table, amendment)
+		if err := errors.Join(source.AddTrustedDecision(decision), source.AddTrustedModel(model)); err != nil {
+			t.Fatal(err)
+		}
+		heads, decisions, models = append(heads, source.GetHead()), append(decisions, decision), append(models, model)
+	}
+	models[invalidRound-1].Statement.ModelHash[1]++
+	requireHead := func(actual *Head, minRound uint64) {
+		t.Helper()
+		if expected := heads[actual.CertifiedRound]; actual.CertifiedRound < minRound || actual.CertifiedRound >= invalidRound ||
+			actual.PreviousDigest != expected.PreviousDigest || actual.Config.Digest != expected.Config.Digest || !maps.Equal(actual.Bans, expected.Bans) {
+			t.Fatalf("the head is %+v, expected %+v and a round from %d to %d", actual, expected, minRound, invalidRound-1)
+		}
+	}
+	base := memoryfs.New()
+	c := mustOpen(t, base, network)
+	if err := errors.Join(c.AddRounds(decisions[1:], models[1:]), c.AddRounds(decisions[:120], models[:120]), c.AddDecision(decisions[120])); err != nil {
+		t.Fatal(err)
+	}
+	for failingIndex, err := 0, errors.ErrUnsupported; err != nil; failingIndex++ {
+		disk := base.CrashClone(nil)
+		failing := &failingSyncFS{FS: disk}
+		c := mustOpen(t, failing, network)
+		failing.remainingCount.Store(int64(failingIndex) + 1)
+		err = c.AddRounds(decisions[110:], models[110:])
+		if err == nil && (failingIndex < 4 || failingIndex > 12 || c.GetHead().CertifiedRound != invalidRound-1) {
+			t.Errorf("the batch reaches round %d with %d fsyncs", c.GetHead().CertifiedRound, failingIndex)
+		}
+		restarted := mustOpen(t, disk.CrashClone(rand.New(rand.NewPCG(1, uint64(failingIndex)))), network)
+		requireHead(restarted.GetHead(), c.GetHead().CertifiedRound)
+		if err := restarted.AddRounds(decisions[110:], models[110:]); err != nil {
+			t.Fatal(err)
+		}
+		requireHead(restarted.GetHead(), invalidRound-1)
+	}
+}
+
+// failingSyncFS fails the fsync of a file that takes remainingCount to 0.
+type failingSyncFS struct {
+	store.FS
+	remainingCount atomic.Int64
+}
+
+type failingSyncFile struct {
+	store.File
+	fileSystem *failingSyncFS
+}
+
+func (f *failingSyncFS) OpenFile(name string, flag int) (store.File, error) {
+	file, err := f.FS.OpenFile(name, flag)
+	return failingSyncFile{file, f}, err
+}
+
+func (f failingSyncFile) Sync() error {
+	if f.fileSystem.remainingCount.Add(-1) == 0 {
+		return syscall.EIO
+	}
+	return f.File.Sync()
 }
 
 func TestHeadSurvivesPowerLoss(t *testing.T) {

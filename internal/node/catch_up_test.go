@@ -2,11 +2,15 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
@@ -16,6 +20,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 func TestLabJoinsBeforeTheFirstCheckpoint(t *testing.T) {
@@ -152,5 +158,54 @@ func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
 		w.Require(lab.UnpinModel(3))
 		_, err = lab.ReadModel(3)
 		w.RequireErrorIs(err, node.ErrPruned)
+	})
+}
+
+// storeSkippedRounds certifies roundCount rounds that leave model 0 unchanged on the disks of labs, and returns the size of their certificates.
+func storeSkippedRounds(w *nodetest.Network, labs []*nodetest.Lab, roundCount uint64) (byteCount int) {
+	network := testnetwork.Network{Config: w.Config}
+	for _, lab := range w.Labs {
+		network.Keys = append(network.Keys, lab.Key)
+	}
+	var chains []*chain.Chain
+	for _, lab := range labs {
+		chains = append(chains, nodetest.Must(chain.Open(lab.Disk, w.Config)))
+		defer chains[len(chains)-1].Close()
+		initial := nodetest.Must(store.ReadFile(w.Labs[0].Disk, modelstore.FormatName(modelstore.Checkpoint, 0)))
+		for age := range uint64(2 * aggregation.ServedRounds) {
+			w.Require(nodetest.Must(modelstore.OpenFiles(lab.Disk)).Write(modelstore.Checkpoint, roundCount-age, initial))
+		}
+	}
+	for round := uint64(1); round <= roundCount; round++ {
+		decision := chains[0].GetHead().GetRoundContext().NewDecision(make(certificate.Table, len(w.Labs)), "", signing.Hash{})
+		decision.Certificate = network.Certify(decision.Statement.Message())
+		statement := certificate.ModelStatement{NetworkID: w.Config.NetworkID, Round: round, DecisionDigest: decision.Statement.Digest(), ModelHash: w.Config.Model.InitialHash}
+		certified := certificate.Model{Statement: statement, Certificate: network.Certify(statement.Message())}
+		for _, history := range chains {
+			w.Require(errors.Join(history.AddTrustedDecision(decision), history.AddTrustedModel(certified)))
+		}
+		byteCount += len(decision.Append(nil)) + len(certified.Append(nil))
+	}
+	return byteCount
+}
+
+// See journal/linear-catch-up.md.
+func TestCatchUpDownloadsEachCertificateAboutOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it certifies 2,000 rounds")
+	}
+	const roundCount = 2000
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: 10 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
+		certificateBytes := storeSkippedRounds(w, w.Labs[:3], roundCount)
+		for _, lab := range w.Labs[:3] {
+			lab.Start()
+		}
+		for _, lab := range w.Labs[3:] {
+			lab.Start()
+			w.WaitUntil("the lab has caught up", func() bool { return lab.GetStatus().FinalizedRound == roundCount })
+			if byteCount := lab.GetTraffic().ControlReceived; byteCount > 2*uint64(certificateBytes) {
+				t.Errorf("lab %d has received %d bytes for certificates of %d bytes", lab.Index, byteCount, certificateBytes)
+			}
+		}
 	})
 }

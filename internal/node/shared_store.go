@@ -12,6 +12,8 @@ import (
 // sharedStore is the node's catchup.Store. It is safe for concurrent use.
 type sharedStore struct{ node *Node }
 
+var _ catchup.BatchStore = sharedStore{}
+
 func convertHead(head *chain.Head) catchup.Head {
 	return catchup.Head{
 		CertifiedRound: head.CertifiedRound, PreviousDigest: head.PreviousDigest, ModelHash: head.ModelHash,
@@ -39,6 +41,10 @@ func (s sharedStore) AddDecision(decision certificate.Decision) error {
 
 func (s sharedStore) AddModel(model certificate.Model) error {
 	return s.filterDiskFailure(s.node.chain.AddModel(model))
+}
+
+func (s sharedStore) AddRounds(decisions []certificate.Decision, models []certificate.Model) {
+	_ = s.filterDiskFailure(s.node.chain.AddRounds(decisions, models)) // Each error is a disk failure.
 }
 
 // filterDiskFailure reports a disk failure to the node instead of returning it, because the sender is not at fault.

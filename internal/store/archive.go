@@ -123,16 +123,34 @@ func (a *Archive) Close() error {
 // PutDecision stores a certified decision, and its transition if it has an
 // amendment. Another statement for the same round gives ErrConflict.
 func (a *Archive) PutDecision(decision certificate.Decision) error {
-	// The transition goes first, so that no stored decision lacks it after a crash.
-	if decision.Amendment != "" {
-		if err := a.PutTransition(decision.Transition()); err != nil {
-			return err
+	return a.PutRounds([]certificate.Decision{decision}, nil)
+}
+
+// PutRounds is PutDecision for each of decisions and then PutModel for each of models, with fewer fsyncs.
+func (a *Archive) PutRounds(decisions []certificate.Decision, models []certificate.Model) error {
+	var decisionRecords, modelRecords []roundRecord
+	for _, decision := range decisions {
+		// The transition goes first, so that no stored decision lacks it after a crash.
+		if decision.Amendment != "" {
+			if err := a.PutTransition(decision.Transition()); err != nil {
+				return err
+			}
 		}
+		decisionRecords = append(decisionRecords, roundRecord{decision.Statement.Round, decision.Append(nil), func(stored []byte) bool {
+			other, err := certificate.Decode(stored, certificate.ReadDecision)
+			return err == nil && other.Statement == decision.Statement
+		}})
 	}
-	return a.decisions.putRecord(decision.Statement.Round, decision.Append(nil), func(stored []byte) bool {
-		other, err := certificate.Decode(stored, certificate.ReadDecision)
-		return err == nil && other.Statement == decision.Statement
-	})
+	for _, model := range models {
+		modelRecords = append(modelRecords, roundRecord{model.Statement.Round, model.Append(nil), func(stored []byte) bool {
+			other, err := certificate.Decode(stored, certificate.ReadModel)
+			return err == nil && other.Statement == model.Statement
+		}})
+	}
+	if err := a.decisions.putRecords(decisionRecords...); err != nil {
+		return err
+	}
+	return a.models.putRecords(modelRecords...)
 }
 
 // GetDecision returns a round's decision, or ErrNotFound.
@@ -145,10 +163,7 @@ func (a *Archive) GetLastDecisionRound() uint64 { return a.decisions.lastRound.L
 
 // PutModel stores a model certificate. Another statement for the same round gives ErrConflict.
 func (a *Archive) PutModel(model certificate.Model) error {
-	return a.models.putRecord(model.Statement.Round, model.Append(nil), func(stored []byte) bool {
-		other, err := certificate.Decode(stored, certificate.ReadModel)
-		return err == nil && other.Statement == model.Statement
-	})
+	return a.PutRounds(nil, []certificate.Model{model})
 }
 
 // GetModel returns a round's model certificate, or ErrNotFound.

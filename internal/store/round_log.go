@@ -202,11 +202,33 @@ func (r *roundLog) getRecord(round uint64) (record []byte, err error) {
 	return nil, fmt.Errorf("round %d is %w", round, ErrLost)
 }
 
-// putRecord durably stores record, unless the round has one. That one must then satisfy isEquivalent.
-func (r *roundLog) putRecord(round uint64, record []byte, isEquivalent func(stored []byte) bool) error {
+// roundRecord is an argument of putRecords. If its round has a record, that one must satisfy isEquivalent.
+type roundRecord struct {
+	round        uint64
+	data         []byte
+	isEquivalent func(stored []byte) bool
+}
+
+// putRecords durably stores each of records unless its round has one. Consecutive records of a segment share an fsync.
+func (r *roundLog) putRecords(records ...roundRecord) error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	previous, s := r.writeSegment, r.getSegment(round)
+	for len(records) > 0 {
+		count := 1
+		for count < len(records) && records[count].round/segmentRounds == records[0].round/segmentRounds {
+			count++
+		}
+		if err := r.putInSegment(records[:count]); err != nil {
+			return err
+		}
+		records = records[count:]
+	}
+	return nil
+}
+
+// putInSegment requires r.writeMutex.
+func (r *roundLog) putInSegment(records []roundRecord) error {
+	previous, s := r.writeSegment, r.getSegment(records[0].round)
 	if r.writeSegment = s; previous != nil && previous != s {
 		if err := previous.release(); err != nil {
 			return err
@@ -220,24 +242,45 @@ func (r *roundLog) putRecord(round uint64, record []byte, isEquivalent func(stor
 			return err
 		}
 	}
-	if offset := index[round%segmentRounds]; offset != 0 {
-		stored, err := s.log.ReadRecord(offset)
-		if err == nil && (len(stored) < roundPrefixSize || binary.LittleEndian.Uint64(stored) != round) {
-			err = ErrCorrupt // offset refers to a replaced file.
-		}
-		if err == nil && !isEquivalent(stored[roundPrefixSize:]) {
-			return fmt.Errorf("%s: round %d %w", r.directory, round, ErrConflict)
-		}
-		if !errors.Is(err, ErrCorrupt) {
+	var missing []roundRecord
+	for _, record := range records {
+		if err := r.compareStored(s, index[record.round%segmentRounds], record); errors.Is(err, ErrNotFound) {
+			missing = append(missing, record)
+		} else if err != nil {
 			return err
 		}
 	}
-	index = new(*index)
-	if index[round%segmentRounds], err = appendDurably(s.log, binary.LittleEndian.AppendUint64(nil, round), record); err != nil {
+	if missing == nil {
+		return nil
+	}
+	index, lastRound := new(*index), uint64(0)
+	for _, record := range missing {
+		if index[record.round%segmentRounds], err = s.log.Append(binary.LittleEndian.AppendUint64(nil, record.round), record.data); err != nil {
+			return r.recordError(err)
+		}
+		lastRound = max(lastRound, record.round)
+	}
+	if err := s.log.Sync(); err != nil {
 		return r.recordError(err)
 	}
-	r.publishIndex(s, index, round)
+	r.publishIndex(s, index, lastRound)
 	return nil
+}
+
+// compareStored returns ErrNotFound unless an intact record of the same round is at offset. It requires s.mutex.
+func (r *roundLog) compareStored(s *segment, offset int64, record roundRecord) error {
+	if offset == 0 {
+		return ErrNotFound
+	}
+	stored, err := s.log.ReadRecord(offset)
+	switch {
+	// Another round means that offset refers to a replaced file.
+	case errors.Is(err, ErrCorrupt), err == nil && (len(stored) < roundPrefixSize || binary.LittleEndian.Uint64(stored) != record.round):
+		return ErrNotFound
+	case err == nil && !record.isEquivalent(stored[roundPrefixSize:]):
+		return fmt.Errorf("%s: round %d %w", r.directory, record.round, ErrConflict)
+	}
+	return err
 }
 
 func (r *roundLog) closeSegments() (err error) {

@@ -66,6 +66,10 @@ func (s Server) readCertificates(input *Input, batch []*nodepb.RoundCertificates
 	if len(batch) > maxBatchRounds {
 		return fmt.Errorf("the certificates of %d rounds exceed the limit of %d", len(batch), maxBatchRounds)
 	}
+	// The loop ignores the rounds that this has stored, and finds the error in the one at which it has stopped.
+	if store, isBatchStore := s.Store.(BatchStore); isBatchStore && len(batch) > maxPushedRounds {
+		store.AddRounds(decodeCompleteRounds(batch, s.Store.GetHead().Decision))
+	}
 	for index, entry := range batch {
 		if len(entry.Decision)+len(entry.Model) == 0 {
 			return errors.New("a round has no certificate")
@@ -82,6 +86,26 @@ func (s Server) readCertificates(input *Input, batch []*nodepb.RoundCertificates
 		}
 	}
 	return nil
+}
+
+// decodeCompleteRounds returns the rounds of batch up to the first that is malformed or has no model. Its sender omits
+// heldDecision, which may be nil.
+func decodeCompleteRounds(batch []*nodepb.RoundCertificates, heldDecision *certificate.Decision) (decisions []certificate.Decision, models []certificate.Model) {
+	for index, entry := range batch {
+		decision, decisionError := certificate.Decode(entry.Decision, certificate.ReadDecision)
+		model, modelError := certificate.Decode(entry.Model, certificate.ReadModel)
+		if index == 0 && len(entry.Decision) == 0 {
+			if heldDecision == nil { // The round has been certified since the request.
+				continue
+			}
+			decision, decisionError = *heldDecision, nil
+		}
+		if decisionError != nil || modelError != nil {
+			break
+		}
+		decisions, models = append(decisions, decision), append(models, model)
+	}
+	return decisions, models
 }
 
 // readDecision compares only the first decision of a batch with the archive, which bounds the disk reads.

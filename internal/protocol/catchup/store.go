@@ -29,6 +29,13 @@ type Store interface {
 	AddChanges([][]byte) error
 }
 
+// BatchStore is a Store whose head the Machine can see move while a Server adds certificates. The Machine then requests the
+// following ones, so the head must move only once per batch.
+type BatchStore interface {
+	// AddRounds stores the longest sequence of rounds that verify and extend the history. decisions and models hold the same rounds.
+	AddRounds(decisions []certificate.Decision, models []certificate.Model)
+}
+
 // Head is the durable end of the certified history.
 type Head struct {
 	// CertifiedRound is the last round with a model certificate. PreviousDigest
