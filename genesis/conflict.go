@@ -35,7 +35,7 @@ type appliedChange struct {
 	firstRound           uint64
 	subjects             []string
 	cancelledProposals   []signing.Hash
-	// endsAllProposals holds before RuleSurvivingProposals, and for a change of the protocol version.
+	// endsAllProposals is false only under RuleSurvivingProposals.
 	endsAllProposals bool
 }
 
@@ -44,7 +44,7 @@ func (c *Config) recordChange(previous *Config, amendment Amendment, text []byte
 	change := &appliedChange{
 		baseDigest: previous.Digest, textHash: signing.Sum(text), firstRound: c.FirstRound,
 		subjects: listSubjects(amendment, previous, c), cancelledProposals: amendment.Cancel,
-		endsAllProposals: !c.Settings.Has(RuleSurvivingProposals) || c.Settings.ProtocolVersion != previous.Settings.ProtocolVersion,
+		endsAllProposals: !c.Settings.Has(RuleSurvivingProposals) || c.Settings.ProtocolVersion != previous.Settings.ProtocolVersion || c.Settings.State == Ended,
 	}
 	// One more change is kept, so that the end of a proposal can be explained.
 	earlier := previous.recentChanges[max(len(previous.recentChanges)-MaxSurvivedChanges, 0):]
@@ -124,7 +124,7 @@ func (c *Config) CheckProposal(baseDigest, proposalDigest signing.Hash, amendmen
 // explainConflict returns "" if the proposal with digest and subjects survives a.
 func (a *appliedChange) explainConflict(digest signing.Hash, subjects []string) string {
 	if a.endsAllProposals {
-		return "has ended all proposals of its protocol version"
+		return "has ended all proposals, as does a new protocol version, the end of the run, or any change before version 5"
 	}
 	if slices.Contains(a.cancelledProposals, digest) {
 		return "has cancelled it"

@@ -113,6 +113,9 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	if err := checkWeightsDeclared(network.Members, amendment.Add); err != nil {
 		return err
 	}
+	if err := checkPending(ctx, client, c.Cancel); err != nil {
+		return err
+	}
 	// This release does not train under such a protocol version, so any change includes the upgrade.
 	if network.Settings.ProtocolVersion < genesis.ProtocolVersion {
 		amendment.Settings["protocol_version"] = genesis.ProtocolVersion
@@ -126,6 +129,20 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(proposal, formatProposal(proposal))
+}
+
+// checkPending refuses a mistyped digest, whose cancellation would pass without any effect.
+func checkPending(ctx context.Context, client *api.Client, digests []signing.Hash) error {
+	for _, digest := range digests {
+		pending, err := client.ListProposals(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(pending, func(proposal api.Proposal) bool { return proposal.Digest == digest }) {
+			return inputErrorf("--cancel: no pending proposal has digest %s", digest)
+		}
+	}
+	return nil
 }
 
 func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {

@@ -116,6 +116,7 @@ func TestProposalSurvivesExactlyTheChangesThatItDoesNotConflictWith(t *testing.T
 		"two rollbacks":          {fmt.Sprintf(rollback, 1), []string{fmt.Sprintf(rollback, 2)}, "a rollback"},
 		"two departures":         {"demote = [4]\n", []string{"remove = [5]\n"}, "departure of full nodes"},
 		"invalid result":         {weight, []string{"remove = [6]\n"}, "participant 6 is not in the roster"},
+		"end of the run":         {weight, []string{"[settings]\nstate = 'ended'\n"}, "ended all proposals"},
 		"cancellation":           {pause, []string{fmt.Sprintf("cancel = [%q]\n", pauseDigest)}, "cancelled"},
 		"most changes":           {pause, manyChanges[1:], "pending"},
 		"too many changes":       {pause, manyChanges, "that a proposal can survive"},
