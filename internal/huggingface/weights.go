@@ -40,11 +40,6 @@ func OpenModel(paths []string, networkTensors []genesis.Tensor) (*safetensors.Fi
 	return files, nil
 }
 
-// outputHeads names the output layer of a causal language model, by the name of its input embedding.
-var outputHeads = map[string]string{
-	"model.embed_tokens.weight": "lm_head.weight", "transformer.wte.weight": "lm_head.weight", "gpt_neox.embed_in.weight": "embed_out.weight",
-}
-
 var causalModelPattern = regexp.MustCompile(`^\[\w+(ForCausalLM|LMHeadModel)\]$`)
 
 // tieOmittedHead declares the tied output layer that save_pretrained has omitted, unless custom code may name it otherwise.
@@ -52,7 +47,9 @@ func tieOmittedHead(files *safetensors.Files, config map[string]any) error {
 	if !causalModelPattern.MatchString(fmt.Sprint(config["architectures"])) || config["auto_map"] != nil || config["tie_word_embeddings"] == false {
 		return nil
 	}
-	for embedding, head := range outputHeads {
+	// With other names of the embedding, as in GPT-NeoX, that of the output layer depends on the version of Transformers.
+	const head = "lm_head.weight"
+	for _, embedding := range []string{"model.embed_tokens.weight", "transformer.wte.weight"} {
 		if files.HasTensor(embedding) && !files.HasTensor(head) {
 			return files.DeclareAlias(head, embedding)
 		}
