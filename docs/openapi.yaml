@@ -242,13 +242,66 @@ paths:
                     items:
                       type: object
                       additionalProperties: false
-                      required: [participant, name, weight, steps, clip_factor]
+                      required: [participant, name, weight, steps, clip_factor, reputation, effect, agreement]
                       properties:
                         participant: {$ref: "#/components/schemas/Count"}
                         name: {type: string}
                         weight: {$ref: "#/components/schemas/Count"}
                         steps: {$ref: "#/components/schemas/Count", description: "What the lab reported in its update's metadata, or 0."}
                         clip_factor: {type: number, description: The share of the update's norm that clipping kept.}
+                        reputation: {type: number, minimum: 0, maximum: 1, description: The share of the weight with which the update counted.}
+                        effect: {type: [number, "null"], description: "How much the lab's update of the previous round lowered the other labs' loss. 1 is the typical magnitude."}
+                        agreement: {type: [number, "null"], description: "That update's inner product with theirs. 1 is the typical magnitude."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rounds/{round}/sample:
+    get:
+      operationId: getSample
+      summary: The parameters that a probe of a finalized round covers. 410 if the node lacks the round's aggregate.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      responses:
+        "200":
+          description: "`tensors` is in the order of the model, and empty if the round did not move it."
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [round, tensors]
+                properties:
+                  round: {$ref: "#/components/schemas/Count"}
+                  tensors:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, ranges]
+                      properties:
+                        name: {type: string}
+                        ranges:
+                          description: The first row-major index of each range and one past its last, in ascending order.
+                          type: array
+                          items: {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Count"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rounds/{round}/scores:
+    post:
+      operationId: computeScores
+      summary: Score the other labs' updates of a finalized round. The node stores nothing. 410 if it lacks the round's aggregate.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      requestBody:
+        description: The probe. It is the lab's gradient at the model before the round, and then that at the model after it, each as little-endian float32 in the order of the sample.
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The entry `scores` for the `__metadata__` of the lab's next update.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [scores]
+                properties:
+                  scores: {type: string, contentEncoding: base64}
         default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/progress:
     get:
@@ -546,12 +599,14 @@ components:
           items:
             $ref: "#/components/schemas/Decision"
             unevaluatedProperties: false
-            required: [round, name, public_key, credit]
+            required: [round, name, public_key, credit, reputation]
             properties:
               round: {$ref: "#/components/schemas/Count"}
               name: {type: string, description: Untrusted text.}
               public_key: {$ref: "#/components/schemas/Hash"}
               credit: {$ref: "#/components/schemas/Count"}
+              reputation: {type: number, minimum: 0, maximum: 1}
+              note: {type: string, description: "What the lab's standing costs it, and why."}
         last_round: {$ref: "#/components/schemas/Count"}
         rounds:
           type: array
@@ -586,6 +641,7 @@ components:
         full_node_count: {$ref: "#/components/schemas/Count"}
         timely: {type: boolean}
         endorsers: {$ref: "#/components/schemas/Counts"}
+        reputation: {type: number, description: "The lab's after the round, from 0 to 1. Absent until the model is certified."}
         short_stripes: {$ref: "#/components/schemas/Counts", description: The stripes with too few endorsements.}
         refusals:
           type: array
@@ -684,6 +740,17 @@ components:
         amendment: {type: string}
         model_hash: {oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
         aggregate_root: {oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
+        standings:
+          description: The labs whose reputation is below 255 or whose harm is above 0. Above a harm of 127 an update earns no credit.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [participant, reputation, harm]
+            properties:
+              participant: {$ref: "#/components/schemas/Count"}
+              reputation: {$ref: "#/components/schemas/Count"}
+              harm: {$ref: "#/components/schemas/Count"}
         model_certificate: {oneOf: [{$ref: "#/components/schemas/Certificate"}, {type: "null"}]}
 
     OriginDocument:

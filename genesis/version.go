@@ -58,6 +58,8 @@ const (
 	RuleSurvivingProposals Rule = 5
 	// RuleFixedUpdateBits refuses a change of update_bits, after which an old update would have new bytes and be paid again.
 	RuleFixedUpdateBits Rule = 5
+	// RuleStandings adds scores to an update, sketches to a result, and the labs' standings to the model statement.
+	RuleStandings Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.

@@ -18,8 +18,9 @@ func init() {
 type attackMatrixCommand struct {
 	outputFlags
 	OutputDirectory string           `default:"attack-matrix" placeholder:"DIR" help:"Directory for table.md, results.json and the plots (default: attack-matrix)."`
-	Attacks         []string         `placeholder:"KIND[:KEY=VALUE]" help:"Attacks, with the optional keys factor, noise and age (default: all)."`
+	Attacks         []string         `placeholder:"KIND[:KEY=VALUE]" help:"Attacks, with the optional keys factor, noise, age and period (default: all)."`
 	Audit           []matrix.Defense `default:"off,full" enum:"off,basic,full" help:"Audits to compare: off, basic (no behavior checks), full."`
+	Scoring         matrix.Scoring   `default:"probes" enum:"off,probes" help:"Whether the honest labs score the others: off or probes."`
 	Data            []matrix.Data    `default:"iid,non-iid" enum:"iid,non-iid" help:"Data distributions."`
 	Phases          []matrix.Phase   `default:"early,late" enum:"early,late" help:"Attack from round 1, or after the warm-up."`
 	Seeds           []uint64         `default:"1" help:"Seeds; the table gives the mean over them."`
@@ -40,7 +41,7 @@ type attackMatrixCommand struct {
 func (c *attackMatrixCommand) Run(ctx context.Context) error {
 	options := matrix.Options{
 		Attacks: c.Attacks, Defenses: c.Audit, Data: c.Data, Phases: c.Phases, Seeds: c.Seeds, LabCount: c.Labs, FullNodeCount: c.FullNodes,
-		AttackerShare: c.AttackerShare, Censor: c.Censor, StripeCount: c.Stripes, ParameterCount: c.Parameters,
+		AttackerShare: c.AttackerShare, Scoring: c.Scoring, Censor: c.Censor, StripeCount: c.Stripes, ParameterCount: c.Parameters,
 		IsWeighted: c.Weighted, Overstatement: c.Overstatement, UpdateBits: c.UpdateBits,
 		LearningRate: c.LearningRate, RoundCount: c.Rounds, WarmUpRounds: c.WarmUpRounds,
 	}

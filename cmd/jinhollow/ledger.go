@@ -28,9 +28,9 @@ type ledgerExportCommand struct {
 	Documents  []string `arg:"" optional:"" help:"Saved round documents, in any order. With --genesis they replace the node."`
 	Genesis    string   `placeholder:"FILE" help:"Verify the documents against this genesis file and compute the ledger offline."`
 	FirstRound uint64   `default:"1" placeholder:"ROUND" help:"First round to include (default: 1)."`
-	LastRound  uint64   `placeholder:"ROUND" help:"Last round to include (default: the last decided round)."`
+	LastRound  uint64   `placeholder:"ROUND" help:"Last round to include (default: the last round with a certified model)."`
 	Totals     bool     `xor:"rows" help:"Write one row per lab, summed over the rounds."`
-	Details    bool     `xor:"rows" help:"Add when this node saw each round, and whether it moved the model, was undone by a rollback, or was paused."`
+	Details    bool     `xor:"rows" help:"Add when this node saw each round, and whether it moved the model, was undone by a rollback, or was paused, and each lab's reputation with its cause."`
 	Output     string   `short:"o" placeholder:"FILE" help:"File to write (default: standard output)."`
 	JSON       bool     `name:"json" help:"Write JSON instead of CSV."`
 	clientFlags
@@ -107,7 +107,7 @@ func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger
 	return func(yield func(ledger.DetailedEntry, error) bool) {
 		for page := (api.LedgerPage{NextRound: &c.FirstRound, LastRound: c.LastRound}); page.NextRound != nil; {
 			if page, err = client.GetLedgerPage(ctx, *page.NextRound, page.LastRound); err == nil && page.LastRound < c.LastRound {
-				err = fmt.Errorf("--last-round is %d, but the node has decided only %d rounds", c.LastRound, page.LastRound)
+				err = fmt.Errorf("--last-round is %d, but the node has the credit of only %d rounds", c.LastRound, page.LastRound)
 			}
 			if err != nil {
 				yield(ledger.DetailedEntry{}, err)
@@ -135,6 +135,7 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	}
 	paths, modelHashes := map[uint64]string{}, map[uint64]signing.Hash{0: genesisConfig.Model.InitialHash}
 	var newest certificate.RoundDocument
+	isFinal := map[uint64]bool{0: true}
 	for _, path := range c.Documents {
 		documents, err := readRoundDocuments(genesisConfig, path)
 		if err != nil {
@@ -146,6 +147,11 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 			} else if paths[round] != "" {
 				continue
 			}
+			config, err := certificate.FollowTransitions(genesisConfig, document.Transitions)
+			if err != nil {
+				return nil, err
+			}
+			isFinal[round] = ledger.IsCreditFinal(config, document.ModelHash != nil)
 			if paths[round] = path; round >= newest.Round {
 				newest = document
 			}
@@ -164,7 +170,9 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	}
 	lastRound := c.LastRound
 	if lastRound == 0 {
-		lastRound = newest.Round
+		if lastRound = newest.Round; !isFinal[lastRound] {
+			lastRound--
+		}
 	}
 	for round := max(c.FirstRound, 1); round <= lastRound; round++ {
 		if paths[round] == "" {
@@ -172,6 +180,9 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 		}
 		if _, err := getModelHash(round); err != nil {
 			return nil, err
+		}
+		if !isFinal[round] {
+			return nil, inputErrorf("the credit of round %d needs a document that was saved after its model was certified", round)
 		}
 	}
 	return func(yield func(ledger.DetailedEntry, error) bool) {

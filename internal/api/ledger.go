@@ -20,7 +20,7 @@ type LedgerPage struct {
 	Entries []ledger.Entry `json:"entries"`
 	// Rounds has one element for each round in Entries.
 	Rounds []LedgerRound `json:"rounds"`
-	// LastRound is the end of the requested range, or the last decided round if that is earlier.
+	// LastRound is the end of the requested range, or the last round whose credit is final if that is earlier.
 	LastRound uint64 `json:"last_round"`
 	// NextRound is the first_round of the next page. It is nil on the last page.
 	NextRound *uint64 `json:"next_round"`
@@ -42,6 +42,9 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	freshnessError, decidedRound := s.node.CheckCurrent(), s.node.GetDecidedRound()
+	if last, err := s.node.GetRound(decidedRound); err == nil && !ledger.IsCreditFinal(last.Config, last.Model != nil) {
+		decidedRound--
+	}
 	if isOpenRange := lastRound == 0 || lastRound > decidedRound; isOpenRange && freshnessError != nil {
 		return freshnessError
 	}
@@ -70,7 +73,7 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 }
 
 // GetLedgerPage returns the first page of the credit for the rounds firstRound to lastRound. A
-// lastRound of 0 selects the last decided round.
+// lastRound of 0 selects the last round whose credit is final.
 func (c *Client) GetLedgerPage(ctx context.Context, firstRound, lastRound uint64) (LedgerPage, error) {
 	var page LedgerPage
 	err := c.GetJSON(ctx, fmt.Sprintf("/v1/ledger?first_round=%d&last_round=%d", firstRound, lastRound), &page)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -37,6 +38,8 @@ type overview struct {
 	IsPaused      bool                        `json:"is_paused"`               // in Round
 	VotingOnly    []genesis.Participant       `json:"voting_only"`             // the members with weight 0 in Round
 	Contributions []model.Contribution        `json:"contributions,omitempty"` // of Round, while the node keeps its aggregate
+	// Notes holds what its standing after Round costs a lab, and why.
+	Notes map[genesis.Participant]string `json:"notes,omitempty"`
 	// Effect is a sentence if the updates of Round are not in the latest model.
 	Effect string          `json:"effect,omitempty"`
 	Graph  *node.RoundView `json:"graph"`
@@ -99,7 +102,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		config = record.Config
 		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
 		result.Contributions, _ = s.node.ListContributions(result.Round)
-		result.Effect = s.describeEffect(record)
+		result.Effect, result.Notes = s.describeEffect(record), describeStandings(record.Model)
 	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err
 	}
@@ -115,6 +118,17 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	}
 	setCurrentHeader(w, result.Status.Current)
 	return writeJSON(w, result)
+}
+
+func describeStandings(certified *certificate.Model) map[genesis.Participant]string {
+	if certified == nil {
+		return nil
+	}
+	notes := map[genesis.Participant]string{}
+	for _, standing := range certified.Statement.Standings.List() {
+		notes[standing.Participant] = ledger.DescribeStanding(standing)
+	}
+	return notes
 }
 
 func listDecisions(record node.RoundRecord) []certificate.DecisionEntry {

@@ -61,11 +61,12 @@ func TestSkippedRollbackIsNotReported(t *testing.T) {
 			lab.MustPublish(18)
 		}
 		waitForDocument(t, w.Labs[4], "/v1/status", "a rollback to round 1, which is not certified yet")
-		waitForDocument(t, w.Labs[4], "/v1/ledger?first_round=18", `"model_moved":false`)
+		waitForDocument(t, w.Labs[4], "/v1/ledger?first_round=18", `"entries":[],"rounds":[],"last_round":17`)
 		for _, lab := range w.Labs[:3] {
 			w.WaitUntil("the round can be skipped", func() bool { return lab.SkipModel(w.Context, 18) == nil })
 		}
 		w.WaitForRound(18)
+		waitForDocument(t, w.Labs[4], "/v1/ledger?first_round=18", `"model_moved":false`)
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/status", "the full nodes skipped its rollback to round 1"), "last_rollback", "undone", "rolled")
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/ledger", `"undone":false`), `"undone":true`)
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/rounds/10/origins/0/explanation", `"outcome":"accept"`), "undone")

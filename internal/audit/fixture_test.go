@@ -250,7 +250,7 @@ func (f *fixture) applyRound(round *testRound) {
 			pieces = append(pieces, model.Piece{Participant: genesis.Participant(participant), ReaderAt: bytes.NewReader(round.pieces[participant][stripe])})
 		}
 		var err error
-		results[stripe], err = model.NewRules(f.config, len(results)).AggregateStripe(stripe, pieces)
+		results[stripe], err = model.NewRules(f.config, len(results)).AggregateStripe(stripe, pieces, "")
 		f.requireNoError(err)
 	}
 	f.requireNoError(f.state.Apply(results, model.NewStep(f.config, table)))

@@ -33,6 +33,23 @@ func (b Block) Decode(values *[BlockSize]float32) {
 	}
 }
 
+// AddLevels adds the block's levels, multiplied by factor, to sums.
+func (b Block) AddLevels(factor int64, sums *[BlockSize]int64) {
+	table := [8]int64{-7 * factor, -5 * factor, -3 * factor, -factor, factor, 3 * factor, 5 * factor, 7 * factor}
+	for start := 0; start < BlockSize; start += 8 {
+		codes := spreadBits[byte(b.Plane0>>start)] | spreadBits[byte(b.Plane1>>start)]<<1 | spreadBits[byte(b.Plane2>>start)]<<2
+		part := (*[8]int64)(sums[start:])
+		part[0] += table[codes&7]
+		part[1] += table[codes>>8&7]
+		part[2] += table[codes>>16&7]
+		part[3] += table[codes>>24&7]
+		part[4] += table[codes>>32&7]
+		part[5] += table[codes>>40&7]
+		part[6] += table[codes>>48&7]
+		part[7] += table[codes>>56&7]
+	}
+}
+
 // IsFinite reports whether value is neither an infinity nor NaN.
 func IsFinite(value float32) bool { return value >= -math.MaxFloat32 && value <= math.MaxFloat32 }
 

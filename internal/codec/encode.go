@@ -32,8 +32,9 @@ func (l Layout) Encode(values []float32) ([][]byte, error) {
 // Encoder compresses a parameter vector that arrives as disjoint ranges, in
 // any order. It buffers only the blocks that straddle the end of a range.
 type Encoder struct {
-	// StepCount goes into the trailers.
+	// StepCount and Scores go into the trailers.
 	StepCount uint32
+	Scores    []byte
 
 	layout        Layout
 	pieces        [][]byte
@@ -155,7 +156,7 @@ func (e *Encoder) Finish() ([][]byte, error) {
 	}
 	typicalNorm := e.norms.findTypicalNorm()
 	for stripe, piece := range e.pieces {
-		e.layout.WriteTrailer(stripe, piece, Trailer{StepCount: e.StepCount, TypicalNorm: typicalNorm})
+		e.layout.WriteTrailer(stripe, piece, Trailer{Scores: e.Scores, StepCount: e.StepCount, TypicalNorm: typicalNorm})
 	}
 	return e.pieces, nil
 }

@@ -65,6 +65,8 @@ type Layout struct {
 	HasStepCount bool
 	// HasValueProof reports that the trailer starts with the proof of the piece's values, which package update writes.
 	HasValueProof bool
+	// ScoredCount is the number of members for which a Trailer has scores.
+	ScoredCount int
 	// StripeCount is positive.
 	StripeCount                int
 	tensors, averagedTensors   []tensorBlocks
@@ -78,6 +80,9 @@ func NewConfigLayout(config *genesis.Config, stripeCount int) Layout {
 		layout.Width, layout.HasStepCount = Width(config.Settings.UpdateBits), true
 	}
 	layout.HasValueProof = config.Settings.Has(genesis.RuleClaims)
+	if config.Settings.Has(genesis.RuleStandings) {
+		layout.ScoredCount = len(config.Members)
+	}
 	return layout
 }
 
@@ -146,9 +151,12 @@ func (l Layout) GetPieceSize(stripe int) int {
 	return l.LocateExtension(stripe, l.GetBlockCount(stripe)) + l.GetTrailerBytes()
 }
 
-func (l Layout) countGroupBytes(stripe int) int {
-	return (l.GetBlockCount(stripe) + GroupBlocks - 1) / GroupBlocks * l.GroupBytes()
+// GetGroupCount returns the number of groups of a stripe.
+func (l Layout) GetGroupCount(stripe int) int {
+	return (l.GetBlockCount(stripe) + GroupBlocks - 1) / GroupBlocks
 }
+
+func (l Layout) countGroupBytes(stripe int) int { return l.GetGroupCount(stripe) * l.GroupBytes() }
 
 // LocateExtension returns the offset in a stripe's piece that follows the extensions of the averaged blocks before index.
 func (l Layout) LocateExtension(stripe, index int) int {

@@ -1,4 +1,5 @@
-// Package ledger derives each lab's credit from certified decisions: its weight for an accepted update that is no repeat, else 0.
+// Package ledger derives each lab's credit from certified rounds: its weight for an accepted update that is no repeat, unless its
+// standing withholds it.
 package ledger
 
 import (
@@ -15,16 +16,33 @@ type Entry struct {
 	Name      string            `json:"name"`
 	PublicKey signing.PublicKey `json:"public_key"`
 	Credit    uint64            `json:"credit"`
+	// Reputation is the share of the lab's weight with which an update counted. Note is from DescribeStanding.
+	Reputation float64 `json:"reputation"`
+	Note       string  `json:"note,omitempty"`
 }
 
-// ListEntries returns the entries of a verified round document. config is the Config of its round.
+// IsCreditFinal reports whether the credit of a decided round under config is known. The standings are certified with the model.
+func IsCreditFinal(config *genesis.Config, isModelCertified bool) bool {
+	return isModelCertified || !config.Settings.Has(genesis.RuleStandings)
+}
+
+// ComputeCredit returns what a lab earns for its entry of a table, with its standing after that round.
+func ComputeCredit(config *genesis.Config, value certificate.Value, standing certificate.Standing) uint64 {
+	if value.Kind != certificate.Accept || value.IsRepeat || !standing.IsPaid() {
+		return 0
+	}
+	return uint64(config.Weight(standing.Participant))
+}
+
+// ListEntries returns the entries of a verified round document whose credit is final. config is the Config of its round.
 func ListEntries(config *genesis.Config, document certificate.RoundDocument) []Entry {
 	entries := make([]Entry, len(document.Decisions))
 	for index, decision := range document.Decisions {
-		member := config.Members[decision.Participant]
-		entries[index] = Entry{Round: document.Round, DecisionEntry: decision, Name: member.Name, PublicKey: member.PublicKey}
-		if value, err := decision.Value(); err == nil && value.Kind == certificate.Accept && !value.IsRepeat {
-			entries[index].Credit = uint64(config.Weight(decision.Participant))
+		member, standing := config.Members[decision.Participant], document.Standings.Get(decision.Participant)
+		value, _ := decision.Value() // The document is verified.
+		entries[index] = Entry{
+			Round: document.Round, DecisionEntry: decision, Name: member.Name, PublicKey: member.PublicKey, Credit: ComputeCredit(config, value, standing),
+			Reputation: float64(standing.Reputation) / certificate.FullReputation, Note: DescribeStanding(standing),
 		}
 	}
 	return entries

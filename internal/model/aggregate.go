@@ -8,15 +8,17 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/weighted"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
-	// MaxUpdateCount is the largest number of updates whose sums of coefficient * level fit an int32.
-	MaxUpdateCount = 1 << 14
+	// MaxUpdateCount is the largest number of updates. Their sums of coefficient * level fit an int32.
+	MaxUpdateCount = genesis.MaxMembers
 
 	// A tile is the same range of groups from every piece. tileBytes bounds its
 	// memory and maxTileGroups keeps several tiles in a stripe of few updates;
@@ -54,22 +56,30 @@ type stripeJob struct {
 	weights                      []int
 	acceptedWeight, faultyWeight int
 	trailers                     []codec.Trailer
+	// scores and standings are indexed by participant. meanWeights holds each piece's weight times its reputation.
+	scores      [codec.ScoreKindCount]scoreTable
+	standings   []certificate.Standing
+	meanWeights []int
+	seed        signing.Hash
+	sample      sample
+	// sampledBlocks holds the sample of each piece in turn.
+	sampledBlocks []sampledBlock
 	kernelInput
 	pieceClip
 	result []byte
 }
 
-// AggregateStripe returns a stripe's result: the weighted mean of the accepted updates'
-// pieces, after clipping each piece and each block to norms that faulty labs cannot raise. It
+// AggregateStripe returns a stripe's result: the mean of the accepted updates' pieces by weight and reputation,
+// after clipping each piece and each block to norms that faulty labs cannot raise. standings are those of the previous round. It
 // reads each piece's trailer, then the rest once, in tiles and on all cores. The
 // result depends on neither the order of pieces nor the number of cores. If
 // the pieces do not move the model, it reads none.
-func (r Rules) AggregateStripe(stripe int, pieces []Piece) ([]byte, error) {
+func (r Rules) AggregateStripe(stripe int, pieces []Piece, standings certificate.Standings) ([]byte, error) {
 	if len(pieces) > MaxUpdateCount {
 		return nil, fmt.Errorf("aggregate of %d updates exceeds the limit of %d", len(pieces), MaxUpdateCount)
 	}
-	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
-		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version 1", len(pieces))
+	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
+		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version %d", len(pieces), r.ProtocolVersion)
 	}
 	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.Roster.getMaxFaultyWeight(), result: make([]byte, r.GetResultSize(stripe))}
 	for _, piece := range pieces {
@@ -77,12 +87,14 @@ func (r Rules) AggregateStripe(stripe int, pieces []Piece) ([]byte, error) {
 	}
 	var gain uint32
 	if job.acceptedWeight = weighted.Sum(job.weights); r.movesModel(len(pieces), job.acceptedWeight) {
-		masses, err := job.aggregateBlocks()
+		masses, err := job.aggregateBlocks(standings)
 		if err != nil {
 			return nil, fmt.Errorf("aggregate stripe %d: %w", stripe, err)
 		}
 		gain = job.computeGain(masses)
-		job.putContributions()
+		sketchStart := len(job.result) - r.countSketchBytes(stripe)
+		job.putContributions(job.result[sketchStart-r.countContributionBytes(stripe):])
+		job.putSketches(job.result[sketchStart:])
 	}
 	putResultHeader(job.result, r.ProtocolVersion, len(pieces), gain)
 	return job.result, nil
@@ -106,25 +118,29 @@ func (j *stripeJob) computeGain(masses []uint64) uint32 {
 func (j *stripeJob) computeDilutionGain(masses []uint64) uint64 {
 	reference := weighted.Sort(masses, j.weights).Select(j.getReferenceRank())
 	referenceWeight := weighted.Sort(j.weights, j.weights).Select(j.getReferenceRank())
-	var effectiveWeight uint64
+	var effectiveWeight, totalWeight uint64
 	for index, mass := range masses {
 		// A lab with less compute is expected to change the model less.
 		expected := reference * uint64(min(j.weights[index], referenceWeight)) / uint64(referenceWeight)
+		totalWeight += uint64(j.meanWeights[index])
 		if 2*mass >= expected {
-			effectiveWeight += uint64(j.weights[index]) * unitGain
+			effectiveWeight += uint64(j.meanWeights[index]) * unitGain
 		} else {
-			effectiveWeight += uint64(j.weights[index]) * (2 * unitGain * mass / expected)
+			effectiveWeight += uint64(j.meanWeights[index]) * (2 * unitGain * mass / expected)
 		}
 	}
 	minWeight := min(max(j.acceptedWeight-j.faultyWeight, j.Roster.getFullStepWeight(), minFullStepUpdates), j.acceptedWeight)
-	return uint64(j.acceptedWeight) * unitGain * unitGain / max(effectiveWeight, uint64(minWeight)*unitGain)
+	return min(totalWeight*unitGain*unitGain/max(effectiveWeight, 1), uint64(j.acceptedWeight)*unitGain/uint64(minWeight))
 }
 
 // aggregateBlocks fills the blocks of j.result, and returns each piece's mass: the sum of its blocks' coefficients.
-func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
+func (j *stripeJob) aggregateBlocks(standings certificate.Standings) ([]uint64, error) {
 	if err := j.readTrailers(); err != nil {
 		return nil, err
 	}
+	j.updateStandings(standings)
+	j.prepareClipping()
+	j.prepareSample()
 	blockCount := j.Layout.GetBlockCount(j.stripe)
 	tileBlocks := codec.GroupBlocks * min(tileBytes/j.Layout.GroupBytes()/len(j.pieces), maxTileGroups)
 	var (
@@ -152,24 +168,30 @@ func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
 }
 
 func (j *stripeJob) readTrailers() error {
-	var typicalNorms, pieceNorms []codec.NormKey
-	encoded := make([]byte, j.Layout.GetTrailerBytes())
-	offset := j.Layout.GetPieceSize(j.stripe) - len(encoded)
+	size := j.Layout.GetTrailerBytes()
+	encoded := make([]byte, size*len(j.pieces))
 	for index := range j.pieces {
-		if err := j.readPiece(index, encoded, offset); err != nil {
+		if err := j.readPiece(index, encoded[index*size:][:size], j.Layout.GetPieceSize(j.stripe)-size); err != nil {
 			return err
 		}
-		trailer := j.Layout.ReadTrailer(encoded)
-		j.trailers = append(j.trailers, trailer)
+		j.trailers = append(j.trailers, j.Layout.ReadTrailer(encoded[:(index+1)*size]))
+	}
+	return nil
+}
+
+// prepareClipping takes every bound from the roster's weights, and the shares in the mean from the standings too.
+func (j *stripeJob) prepareClipping() {
+	var typicalNorms, pieceNorms []codec.NormKey
+	for index, trailer := range j.trailers {
 		typicalNorms, pieceNorms = append(typicalNorms, trailer.TypicalNorm), append(pieceNorms, trailer.PieceNorm)
+		j.meanWeights = append(j.meanWeights, j.weights[index]*int(j.standings[j.pieces[index].Participant].Reputation))
 	}
 	var minBound codec.NormKey
 	if typicalNorm := weighted.Sort(typicalNorms, j.weights).Select(j.getReferenceRank()); typicalNorm != 0 {
 		minBound = typicalNorm + typicalNormMargin
 	}
-	j.kernelInput = newKernelInput(j.Layout.Width, j.weights, j.getReferenceRank(), minBound)
-	j.pieceClip = newPieceClip(pieceNorms, j.weights, j.getReferenceRank())
-	return nil
+	j.kernelInput = newKernelInput(j.Layout.Width, j.weights, j.meanWeights, j.getReferenceRank(), minBound)
+	j.pieceClip = newPieceClip(pieceNorms, j.weights, j.meanWeights, j.getReferenceRank())
 }
 
 func (j *stripeJob) readPiece(index int, buffer []byte, offset int) error {
@@ -202,7 +224,11 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 	cursor := j.Layout.NewBlockCursor()
 	for first := start; first < end; first += codec.GroupBlocks {
 		groups := t.data[(first-start)/codec.GroupBlocks*groupBytes:]
-		t.kernel.sumGroup(groups, stride)
+		if position, isSampled := j.sample.findGroup(first / codec.GroupBlocks); isSampled {
+			j.sumSampledGroup(&t.kernel, groups, stride, position)
+		} else {
+			t.kernel.sumGroup(groups, stride)
+		}
 		for lane := range min(codec.GroupBlocks, end-first) {
 			block := getResultBlock(j.result, first+lane)
 			if cursor.GetSpan(j.Layout.GetGlobalBlock(j.stripe, first+lane)).Kind != genesis.Averaged {

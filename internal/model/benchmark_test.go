@@ -31,6 +31,11 @@ func BenchmarkAggregateThird(b *testing.B) {
 	runAtEachWidth(b, 3, benchmarkAggregate)
 }
 
+// BenchmarkAggregateStripe is BenchmarkAggregateThird for one of the 64 stripes of drawn holders.
+func BenchmarkAggregateStripe(b *testing.B) {
+	runAtEachWidth(b, 64, benchmarkAggregate)
+}
+
 func runAtEachWidth(b *testing.B, stripeCount int, benchmark func(*testing.B, codec.Layout)) {
 	layout := codec.NewVectorLayout(targetParameterCount, stripeCount)
 	for layout.Width = 1; layout.Width <= codec.MaxWidth; layout.Width++ {
@@ -39,15 +44,18 @@ func runAtEachWidth(b *testing.B, stripeCount int, benchmark func(*testing.B, co
 }
 
 func benchmarkAggregate(b *testing.B, layout codec.Layout) {
-	random, piece := rand.New(rand.NewPCG(2, 2)), must(layout.Encode(generateTargetValues()))[0]
+	random := rand.New(rand.NewPCG(2, 2))
 	for _, updateCount := range []int{16, 600} {
 		b.Run(fmt.Sprintf("updates=%d", updateCount), func(b *testing.B) {
+			rules := newEqualRules(layout, updateCount)
+			piece := must(rules.Layout.Encode(generateTargetValues()))[0]
 			file := must(os.Create(filepath.Join(b.TempDir(), "pieces")))
 			defer file.Close()
 			var pieces []Piece
 			for index := range updateCount {
 				rotation := random.IntN(len(piece)/layout.GroupBytes()) * layout.GroupBytes()
-				end := len(piece) - layout.GetTrailerBytes()
+				end := len(piece) - rules.Layout.GetTrailerBytes()
+				copy(piece[end:], generateScores(random, updateCount))
 				must(file.Write(slices.Concat(piece[rotation:end], piece[:rotation], piece[end:])))
 				pieces = append(pieces, Piece{genesis.Participant(index), io.NewSectionReader(file, int64(index*len(piece)), int64(len(piece)))})
 			}
@@ -56,7 +64,7 @@ func benchmarkAggregate(b *testing.B, layout codec.Layout) {
 			}
 			b.SetBytes(int64(updateCount * len(piece)))
 			for b.Loop() {
-				must(newEqualRules(layout, 2, updateCount).AggregateStripe(0, pieces))
+				must(rules.AggregateStripe(0, pieces, ""))
 			}
 		})
 	}
@@ -85,7 +93,8 @@ func BenchmarkMeasureUpdate(b *testing.B) {
 
 func BenchmarkOuterStep(b *testing.B) {
 	layout, values := codec.NewVectorLayout(targetParameterCount, 30), generateTargetValues()
-	results := aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
+	rules := newEqualRules(layout, 4)
+	results := aggregateUpdates(rules, slices.Repeat([][][]byte{must(rules.Layout.Encode(values))}, 3))
 	state := newVectorState(values).Clone() // The copy has no untouched pages, whose faults only round 1 would pay.
 	for b.Loop() {
 		if err := state.Apply(results, defaultStep); err != nil {

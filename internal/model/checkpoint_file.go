@@ -169,7 +169,7 @@ func ExportWeights(writer io.Writer, tensors []genesis.Tensor, checkpoint io.Rea
 		}
 		return safetensors.Write(writer, tensors, state.GetWeights())
 	}
-	if _, err := writer.Write(safetensors.EncodeHeader(tensors, 0)); err != nil {
+	if _, err := writer.Write(safetensors.EncodeHeader(tensors, safetensors.UpdateMetadata{})); err != nil {
 		return err
 	}
 	_, err := io.CopyBuffer(writer, io.LimitReader(checkpoint, 4*int64(count)), make([]byte, CheckpointChunkSize))

@@ -13,7 +13,7 @@ const (
 	// 2^(the bound's bit length - coefficientBits). A coefficient is at most 2^14.
 	coefficientBits = 25
 	mantissaMask    = 1<<codec.KeyMantissaBits - 1
-	// A share is a lab's weight relative to the largest accepted one, in units of 2^-shareBits.
+	// A share is a lab's weight in the mean, relative to the largest accepted one, in units of 2^-shareBits.
 	shareBits = 14
 )
 
@@ -46,14 +46,14 @@ type kernelInput struct {
 	divisor  int
 }
 
-func newKernelInput(width codec.Width, weights []int, referenceRank int, minBound codec.NormKey) kernelInput {
+func newKernelInput(width codec.Width, weights, meanWeights []int, referenceRank int, minBound codec.NormKey) kernelInput {
 	input := kernelInput{
 		width: width, referenceRank: referenceRank, minBound: minBound,
 		weights: make([]uint16, len(weights), len(weights)+paddingRows), shares: make([]uint16, len(weights)),
 	}
-	maxWeight := slices.Max(weights)
+	maxWeight := uint64(slices.Max(meanWeights))
 	for update, weight := range weights {
-		input.weights[update], input.shares[update] = uint16(weight), uint16((weight<<shareBits+maxWeight/2)/maxWeight)
+		input.weights[update], input.shares[update] = uint16(weight), uint16((uint64(meanWeights[update])<<shareBits+maxWeight/2)/maxWeight)
 		input.shareSum += uint64(input.shares[update])
 	}
 	input.divisor = int((input.shareSum + 1<<shareBits - 1) >> shareBits)
@@ -69,6 +69,8 @@ type groupKernel struct {
 	inverses     [][codec.GroupBlocks]uint16 // high halves of rootTable
 	coefficients [][codec.GroupBlocks]uint16 // multiplied by the shares
 	masses       [][codec.GroupBlocks]uint32 // sums of the coefficients since reset, without the shares
+	// earlierMasses is the working memory of sumSampledGroup.
+	earlierMasses [][codec.GroupBlocks]uint32
 
 	boundKeys keyRow
 	// sums holds the sum over all updates of coefficient * level.

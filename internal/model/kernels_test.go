@@ -24,7 +24,7 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 			data = append(data, generateRawUpdate(random, layout, lowCode, highCode)[0]...)
 			weights = append(weights, max(1, random.IntN(genesis.MaxWeight+1)>>random.IntN(12)))
 		}
-		input := newKernelInput(layout.Width, weights, random.IntN(weighted.Sum(weights)), layout.ReadTrailer(data).TypicalNorm)
+		input := newKernelInput(layout.Width, weights, weights, random.IntN(weighted.Sum(weights)), layout.ReadTrailer(data).TypicalNorm)
 		actual.reset(&input)
 		actual.sumGroup(data, layout.GetPieceSize(0))
 		expected.reset(&input)

@@ -11,18 +11,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/testing/reference"
 )
 
-var defaultStep = Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(4)}
+var defaultStep = Step{ProtocolVersion: genesis.ProtocolVersion, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(4)}
 
 func newEqualRoster(memberCount int) Roster { return slices.Repeat(Roster{1}, memberCount) }
 
-func newEqualRules(layout codec.Layout, version, memberCount int) Rules {
-	return Rules{Layout: layout, ProtocolVersion: version, Roster: newEqualRoster(memberCount)}
+func newEqualRules(layout codec.Layout, memberCount int) Rules {
+	layout.HasStepCount, layout.ScoredCount = true, memberCount
+	return Rules{Layout: layout, ProtocolVersion: genesis.ProtocolVersion, Roster: newEqualRoster(memberCount)}
 }
 
 func must[T any](value T, err error) T {
@@ -63,10 +65,25 @@ func generateRawUpdate(random *rand.Rand, layout codec.Layout, lowCode, highCode
 			layout.SetBlock(piece, index, block)
 		}
 		typicalNorms := []codec.NormKey{0, block.GetNormKey(), block.GetNormKey() / 2, codec.NormKey(random.Uint32()) >> random.IntN(6)}
-		layout.WriteTrailer(stripe, piece, codec.Trailer{StepCount: random.Uint32(), TypicalNorm: typicalNorms[random.IntN(len(typicalNorms))]})
+		layout.WriteTrailer(stripe, piece, codec.Trailer{
+			Scores: generateScores(random, layout.ScoredCount), StepCount: random.Uint32(), TypicalNorm: typicalNorms[random.IntN(len(typicalNorms))],
+		})
 		pieces = append(pieces, piece)
 	}
 	return pieces
+}
+
+// generateScores returns none, arbitrary ones, or ones on which the labs agree that every fourth member harms.
+func generateScores(random *rand.Rand, memberCount int) []byte {
+	scores, kind := make([]byte, codec.ScoreKindCount*memberCount), random.IntN(8)
+	for index := range scores {
+		if kind == 1 {
+			scores[index] = byte(random.Uint32())
+		} else if kind > 1 && random.IntN(10) > 0 {
+			scores[index] = byte([]int{100, 136, 140, 144}[index/codec.ScoreKindCount%4] + random.IntN(8))
+		}
+	}
+	return scores
 }
 
 func generateTensors(random *rand.Rand) (tensors []genesis.Tensor) {
@@ -82,7 +99,11 @@ func newVectorState(weights []float32) *State {
 }
 
 // aggregateUpdates takes updates by participant. Those of absent labs are nil.
-func aggregateUpdates(rules Rules, updates [][][]byte) (results [][]byte) {
+func aggregateUpdates(rules Rules, updates [][][]byte) [][]byte {
+	return aggregateWithStandings(rules, updates, "")
+}
+
+func aggregateWithStandings(rules Rules, updates [][][]byte, standings certificate.Standings) (results [][]byte) {
 	for stripe := range rules.Layout.StripeCount {
 		var pieces []Piece
 		for participant, update := range updates {
@@ -90,8 +111,8 @@ func aggregateUpdates(rules Rules, updates [][][]byte) (results [][]byte) {
 				pieces = append(pieces, Piece{genesis.Participant(participant), bytes.NewReader(update[stripe])})
 			}
 		}
-		rand.New(rand.NewPCG(uint64(stripe), 0)).Shuffle(len(pieces), func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] })
-		results = append(results, must(rules.AggregateStripe(stripe, pieces)))
+		rand.New(rand.NewPCG(uint64(stripe), uint64(runtime.GOMAXPROCS(0)))).Shuffle(len(pieces), func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] })
+		results = append(results, must(rules.AggregateStripe(stripe, pieces, standings)))
 	}
 	return results
 }
@@ -99,7 +120,7 @@ func aggregateUpdates(rules Rules, updates [][][]byte) (results [][]byte) {
 func newReferenceRound(rules Rules, step Step, updates [][][]byte) reference.Round {
 	round := reference.Round{StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, Settings: genesis.Settings{
 		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ScaledStep: rules.ScaledStep,
-		OuterRate: step.Rate, OuterMomentum: step.Momentum,
+		OuterRate: step.Rate, OuterMomentum: step.Momentum, Audit: genesis.AuditSettings{BehaviorChecks: !rules.IgnoresScores},
 	}}
 	for participant, pieces := range updates {
 		if pieces != nil {
@@ -112,10 +133,11 @@ func newReferenceRound(rules Rules, step Step, updates [][][]byte) reference.Rou
 func applyVectors(t *testing.T, state *State, step Step, vectors ...[]float32) {
 	t.Helper()
 	var updates [][][]byte
+	rules := newEqualRules(state.layout, len(step.Roster))
 	for _, vector := range vectors {
-		updates = append(updates, must(state.layout.Encode(vector)))
+		updates = append(updates, must(rules.Layout.Encode(vector)))
 	}
-	if err := state.Apply(aggregateUpdates(Rules{Layout: state.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster}, updates), step); err != nil {
+	if err := state.Apply(aggregateUpdates(rules, updates), step); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -135,19 +157,21 @@ func TestMatchesReference(t *testing.T) {
 		layout := codec.NewLayout(tensors, 1+random.IntN(5))
 		weights := generateValues(random, layout.GetParameterCount(), []float32{1e-39, 0.02, 30, 1e38}[seed%4])
 		state, expected := must(NewState(2, tensors, weights)), reference.New(tensors, weights)
+		var standings certificate.Standings
+		memberCount := 4 + random.IntN([]int{3, 12, 90}[random.IntN(3)])
 		for round := range 6 {
 			if random.IntN(6) == 0 {
 				layout.StripeCount = 1 + random.IntN(64)
 			}
 			lowCode := []int{0, 255, random.IntN(256), random.IntN(256)}[random.IntN(4)]
 			highCode := min(255, lowCode+[]int{0, 2, 20, 255}[random.IntN(4)])
-			rules := newEqualRules(layout, min(2+round, 3), 4+random.IntN([]int{3, 12, 90}[random.IntN(3)]))
-			if rules.ProtocolVersion == 3 {
-				rules.Layout.Width, rules.Layout.HasStepCount, rules.ScaledStep = codec.Width(1+random.IntN(3)), true, random.IntN(2) == 0
-				maxWeight := []int{1, 3, 20, genesis.MaxWeight}[random.IntN(4)]
-				for participant := range rules.Roster[1:] {
-					rules.Roster[participant] = random.IntN(maxWeight+1) >> random.IntN(2)
-				}
+			memberCount += random.IntN(2)
+			rules := newEqualRules(layout, memberCount)
+			rules.Layout.Width, rules.ScaledStep = codec.Width(1+random.IntN(3)), random.IntN(2) == 0
+			rules.IgnoresScores = random.IntN(10) == 0
+			maxWeight := []int{1, 3, 20, genesis.MaxWeight}[random.IntN(4)]
+			for participant := range min(round, 1) * (memberCount - 1) {
+				rules.Roster[participant] = random.IntN(maxWeight+1) >> random.IntN(2)
 			}
 			updates, absentShare := make([][][]byte, len(rules.Roster)), 0.8*random.Float64()
 			for participant, weight := range rules.Roster {
@@ -156,12 +180,21 @@ func TestMatchesReference(t *testing.T) {
 				}
 			}
 			step := Step{ProtocolVersion: rules.ProtocolVersion, Rate: 2 * random.Float64(), Momentum: 0.99 * random.Float64(), Roster: rules.Roster}
-			results, expectedResults := aggregateUpdates(rules, updates), expected.Apply(newReferenceRound(rules, step, updates))
+			results, expectedResults := aggregateWithStandings(rules, updates, standings), expected.Apply(newReferenceRound(rules, step, updates))
 			if !slices.EqualFunc(results, expectedResults, bytes.Equal) {
 				t.Fatalf("seed %d, round %d: results differ from the reference", seed, round)
 			}
 			if err := state.Apply(results, step); err != nil || state.GetHash() != expected.GetHash() {
 				t.Fatalf("seed %d, round %d: model hash differs from the reference (error %v)", seed, round, err)
+			}
+			if next := must(rules.ReadStandings(bytes.NewReader(slices.Concat(results...)))); next.IsPresent {
+				standings = next.Value
+			}
+			for participant := range memberCount {
+				actual := standings.Get(genesis.Participant(participant))
+				if expected := expected.GetStanding(participant); expected != (reference.Standing{Reputation: int64(actual.Reputation), Harm: int64(actual.Harm)}) {
+					t.Fatalf("seed %d, round %d: standing is %+v, expected %+v", seed, round, actual, expected)
+				}
 			}
 		}
 	}
@@ -169,7 +202,7 @@ func TestMatchesReference(t *testing.T) {
 
 func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 	tensors := []genesis.Tensor{{Shape: []int{8 * codec.BlockSize}}}
-	rules := newEqualRules(codec.NewLayout(tensors, 1), 2, MaxUpdateCount)
+	rules := newEqualRules(codec.NewLayout(tensors, 1), MaxUpdateCount)
 	piece := make([]byte, rules.Layout.GetPieceSize(0))
 	for lane, code := range []uint8{1, 7, 15, 119, 127, 248, 254, 255} {
 		// One level is 7 and the others are 1, which maximizes coefficient * level.
@@ -181,7 +214,7 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 	if !bytes.Equal(aggregateUpdates(rules, updates)[0], reference.New(tensors, make([]float32, 512)).Apply(round)[0]) {
 		t.Error("result differs from the reference")
 	}
-	if _, err := rules.AggregateStripe(0, make([]Piece, MaxUpdateCount+1)); err == nil {
+	if _, err := rules.AggregateStripe(0, make([]Piece, MaxUpdateCount+1), ""); err == nil {
 		t.Error("expected an error above MaxUpdateCount")
 	}
 }
@@ -189,27 +222,32 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 // The expected hash is a constant, so the test also compares compilers: run it with GOARCH=386, and where
 // Go fuses multiplications and additions: with GOAMD64=v3 and -tags purego, or GOARCH=arm64 and -exec qemu-aarch64.
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
-	const expectedHash = "b1aac6c8d42d7183c174773040c4a035bd6939fc3eb9556890dbb631a48e88c6"
+	const expectedHash = "e0f59dc974f6b1c6af4b3c9ce336e4da05bbb1942a18ad8f0d12ce2492697499"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},
 	}
-	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 3, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(7)}
+	rules := newEqualRules(codec.NewLayout(tensors, 3), 7)
+	layout, step := rules.Layout, Step{ProtocolVersion: genesis.ProtocolVersion, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(7)}
 	for _, threadCount := range []int{1, 2, 7} {
 		runtime.GOMAXPROCS(threadCount)
 		random := rand.New(rand.NewPCG(1, 2))
 		weights := generateValues(random, layout.GetParameterCount(), 0.125)
 		state, expected := must(NewState(2, tensors, weights)), reference.New(tensors, weights)
+		var standings certificate.Standings
 		for range 2 {
 			var updates [][][]byte
 			for index := range 6 {
-				updates = append(updates, must(layout.Encode(generateValues(random, layout.GetParameterCount(), float32(index)/1024))))
+				encoder := codec.NewEncoder(layout)
+				encoder.Scores = generateScores(random, layout.ScoredCount)
+				must(0, encoder.EncodeRange(0, generateValues(random, layout.GetParameterCount(), float32(index)/1024)))
+				updates = append(updates, must(encoder.Finish()))
 			}
-			expected.Apply(newReferenceRound(newEqualRules(layout, 3, 7), step, updates))
-			shuffler := rand.New(rand.NewPCG(uint64(threadCount), 0))
-			shuffler.Shuffle(len(updates), func(i, j int) { updates[i], updates[j] = updates[j], updates[i] })
-			if err := state.Apply(aggregateUpdates(newEqualRules(layout, 3, 7), updates), step); err != nil {
-				t.Fatal(err)
+			expectedResults := expected.Apply(newReferenceRound(rules, step, updates))
+			results := aggregateWithStandings(rules, updates, standings)
+			standings = must(rules.ReadStandings(bytes.NewReader(slices.Concat(results...)))).Value
+			if err := state.Apply(results, step); err != nil || !slices.EqualFunc(results, expectedResults, bytes.Equal) {
+				t.Fatalf("%d threads: results differ from the reference (error %v)", threadCount, err)
 			}
 		}
 		if state.GetHash().String() != expectedHash || state.GetHash() != expected.GetHash() {
@@ -252,7 +290,7 @@ func TestMomentumDecaysToZero(t *testing.T) {
 }
 
 func TestInvalidResultsLeaveStateUnchanged(t *testing.T) {
-	random, rules := rand.New(rand.NewPCG(9, 10)), newEqualRules(codec.NewVectorLayout(500, 2), 2, 4)
+	random, rules := rand.New(rand.NewPCG(9, 10)), newEqualRules(codec.NewVectorLayout(500, 2), 4)
 	state, update := newVectorState(generateValues(random, 500, 1)), generateRawUpdate(random, rules.Layout, 100, 120)
 	updates := slices.Repeat([][][]byte{update}, 4)
 	three, four := aggregateUpdates(rules, updates[:3]), aggregateUpdates(rules, updates)
@@ -270,7 +308,7 @@ func TestInvalidResultsLeaveStateUnchanged(t *testing.T) {
 	if !bytes.Equal(state.GetCheckpoint(), before.GetCheckpoint()) {
 		t.Error("a refused Apply changed the state")
 	}
-	if _, err := rules.AggregateStripe(0, slices.Repeat([]Piece{{0, bytes.NewReader(update[0][:100])}}, 3)); !errors.Is(err, io.EOF) {
+	if _, err := rules.AggregateStripe(0, slices.Repeat([]Piece{{0, bytes.NewReader(update[0][:100])}}, 3), ""); !errors.Is(err, io.EOF) {
 		t.Errorf("error for a short piece is %v, expected io.EOF", err)
 	}
 }
@@ -304,11 +342,20 @@ func TestCheckpointVerifiesByChunkAndLoads(t *testing.T) {
 func FuzzCheckpointAndResult(f *testing.F) {
 	tensors := []genesis.Tensor{{Shape: []int{70}}, {Shape: []int{8}, Kind: genesis.Averaged}}
 	layout, initial := codec.NewLayout(tensors, 1), must(NewState(2, tensors, make([]float32, 78)))
-	update := generateRawUpdate(rand.New(rand.NewPCG(13, 14)), layout, 0, 255)
-	f.Add(initial.GetCheckpoint(), aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{update}, 3))[0], 2)
-	f.Add(initial.GetCheckpoint(), aggregateUpdates(newEqualRules(layout, 3, 4), slices.Repeat([][][]byte{update}, 3))[0], 3)
-	f.Add(must(NewState(1, tensors, make([]float32, 78))).GetCheckpoint(), aggregateUpdates(newEqualRules(layout, 1, 4), nil)[0], 1)
+	rules := newEqualRules(layout, 4)
+	update := generateRawUpdate(rand.New(rand.NewPCG(13, 14)), rules.Layout, 0, 255)
+	f.Add(initial.GetCheckpoint(), aggregateUpdates(rules, slices.Repeat([][][]byte{update}, 3))[0], genesis.ProtocolVersion)
+	for version := 1; version < genesis.ProtocolVersion; version++ {
+		result := aggregateUpdates(Rules{Layout: layout, ProtocolVersion: version, Roster: rules.Roster}, nil)[0]
+		f.Add(must(NewState(version, tensors, make([]float32, 78))).GetCheckpoint(), result, version)
+	}
 	f.Fuzz(func(t *testing.T, checkpoint, result []byte, version int) {
+		if sketches, err := rules.ReadSketches(bytes.NewReader(result)); err == nil {
+			scorer := NewScorer(sketches, sketches)
+			gradient := slices.Repeat([]float32{1}, scorer.CountProbeValues())
+			must(scorer.ComputeScores(0, Probe{gradient, gradient}))
+			must(rules.ReadStandings(bytes.NewReader(result)))
+		}
 		step := Step{ProtocolVersion: version, Rate: 2, Momentum: 0.99, Roster: newEqualRoster(4)}
 		state, err := LoadCheckpoint(slices.Clone(checkpoint), tensors)
 		if err != nil || validateInitialState(state, state.GetHash(), version) != nil || state.Apply([][]byte{result}, step) != nil {

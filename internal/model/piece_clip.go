@@ -25,17 +25,19 @@ type pieceClip struct {
 	normSum, maxNormSum uint64
 }
 
-func newPieceClip(norms []codec.NormKey, weights []int, referenceRank int) (c pieceClip) {
+func newPieceClip(norms []codec.NormKey, weights, meanWeights []int, referenceRank int) (c pieceClip) {
 	sorted, acceptedWeight := weighted.Sort(norms, weights), weighted.Sum(weights)
 	reference, median := int(sorted.Select(referenceRank)), int(sorted.Select(min(acceptedWeight/2, referenceRank)))
+	var totalWeight uint64
 	for index, norm := range norms {
+		totalWeight += uint64(meanWeights[index])
 		excess := max(int(norm)-reference-pieceNormMargin, 0)
 		reduction := (excess + min(excess, maxPenalty)) / keysPerScaleCode
 		c.codeReductions = append(c.codeReductions, uint8(min(reduction, math.MaxUint8)))
-		c.normSum += uint64(weights[index]) * toRelativeNorm(max(int(norm)-reduction*keysPerScaleCode, 0), reference)
-		c.maxNormSum += uint64(weights[index]) * toRelativeNorm(min(int(norm), reference), reference)
+		c.normSum += uint64(meanWeights[index]) * toRelativeNorm(max(int(norm)-reduction*keysPerScaleCode, 0), reference)
+		c.maxNormSum += uint64(meanWeights[index]) * toRelativeNorm(min(int(norm), reference), reference)
 	}
-	c.maxNormSum = max(c.maxNormSum, uint64(acceptedWeight)*toRelativeNorm(median, reference))
+	c.maxNormSum = max(c.maxNormSum, totalWeight*toRelativeNorm(median, reference))
 	return c
 }
 

@@ -18,7 +18,7 @@ func TestReplayOfAnyRangeEqualsApply(t *testing.T) {
 		state := must(NewState(2, tensors, generateValues(random, genesis.Model{Tensors: tensors}.ParameterCount(), 1)))
 		replay := Replay{Base: bytes.NewReader(slices.Clone(state.GetCheckpoint()))}
 		for range 3 {
-			rules := newEqualRules(codec.NewLayout(tensors, 1+random.IntN(9)), 2, 4)
+			rules := newEqualRules(codec.NewLayout(tensors, 1+random.IntN(9)), 4)
 			var updates [][][]byte
 			for range 4 * min(random.IntN(5), 1) {
 				updates = append(updates, generateRawUpdate(random, rules.Layout, 100, 150))

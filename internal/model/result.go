@@ -16,7 +16,7 @@ import (
 // j and j+32 as signed nibbles, the first in its low half. A value is level * scale * gain,
 // and the gain is 0 exactly if the round does not move the model.
 //
-//	| version u32 | update count u32 | gain u32 | 4 zero bytes | blocks | contributions |
+//	| version u32 | update count u32 | gain u32 | 4 zero bytes | blocks | contributions | sketches |
 //	block of a trained tensor:   | scale code | 32 bytes of levels |
 //	block of an averaged tensor: | 0 | 6 x float32 | 8 zero bytes |
 const (
@@ -33,7 +33,7 @@ func (r Rules) GetResultSize(stripe int) int {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
 		return legacy.GetResultSize(r.Layout, stripe)
 	}
-	return resultHeaderSize + r.Layout.GetBlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe)
+	return resultHeaderSize + r.Layout.GetBlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe) + r.countSketchBytes(stripe)
 }
 
 func putResultHeader(result []byte, version, updateCount int, gain uint32) {
@@ -50,6 +50,10 @@ func getGain(result []byte) float32 {
 
 func getResultBlock(result []byte, index int) *[resultBlockSize]byte {
 	return (*[resultBlockSize]byte)(result[resultHeaderSize+index*resultBlockSize:])
+}
+
+func getResultLevel(levels *[levelBytes]byte, index int) int8 {
+	return int8(levels[index%levelBytes]<<(4-index/levelBytes*4)) >> 4
 }
 
 // ValidateResult checks the length and the version of a stripe's result.

@@ -12,7 +12,7 @@ import (
 
 // newPlainStep returns the step that subtracts the aggregate from the weights.
 func newPlainStep(memberCount int) Step {
-	return Step{ProtocolVersion: 3, Rate: 1, Roster: newEqualRoster(memberCount)}
+	return Step{ProtocolVersion: genesis.ProtocolVersion, Rate: 1, Roster: newEqualRoster(memberCount)}
 }
 
 // computeStepNorm returns the distance that the vectors move a model of one tensor.

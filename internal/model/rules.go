@@ -53,12 +53,17 @@ type Rules struct {
 	Roster          Roster
 	// ScaledStep is genesis.Settings.ScaledStep.
 	ScaledStep bool
+	// IgnoresScores is the negation of genesis.AuditSettings.BehaviorChecks.
+	IgnoresScores bool
 }
 
 // NewRules returns the Rules of the rounds that config governs.
 func NewRules(config *genesis.Config, stripeCount int) Rules {
 	settings := config.Settings
-	return Rules{codec.NewConfigLayout(config, stripeCount), settings.ProtocolVersion, NewRoster(config), settings.ScaledStep && settings.Has(genesis.RuleWeights)}
+	return Rules{
+		Layout: codec.NewConfigLayout(config, stripeCount), ProtocolVersion: settings.ProtocolVersion, Roster: NewRoster(config),
+		ScaledStep: settings.ScaledStep && settings.Has(genesis.RuleWeights), IgnoresScores: !settings.Audit.BehaviorChecks,
+	}
 }
 
 // movesModel reports whether the updates take an outer step. Even a scaled one needs an honest lab, which bounds its size.

@@ -122,8 +122,7 @@ func subtractMeans(weights, means []byte) {
 // with a sum unless a conversion rounds it, so every product has one.
 func stepBlockPortable(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, unit, rate, decay float32) {
 	for index := range codec.BlockSize {
-		level := int8(levels[index%levelBytes]<<(4-index/levelBytes*4)) >> 4
-		gradient := float32(float32(level) * unit)
+		gradient := float32(float32(getResultLevel(levels, index)) * unit)
 		momentum := float32(decay*getFloat32(momenta[:], index)) + gradient
 		if max(momentum, -momentum) < minMomentum {
 			momentum = 0

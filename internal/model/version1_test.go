@@ -53,7 +53,7 @@ func TestVersion1AggregatesGiveTheRecordedHashes(t *testing.T) {
 		if err := state.Apply(round.Results, round.Step.Step); err != nil || state.GetHash() != round.Hash {
 			t.Fatalf("model %d has hash %s (error %v), expected %s", index+1, state.GetHash(), err, round.Hash)
 		}
-		rules := newEqualRules(codec.NewLayout(run.Tensors, len(round.Results)), 1, round.Step.MemberCount)
+		rules := Rules{Layout: codec.NewLayout(run.Tensors, len(round.Results)), ProtocolVersion: 1, Roster: round.Step.Roster}
 		if getUpdateCount(round.Results[0]) == 0 && !slices.EqualFunc(aggregateUpdates(rules, nil), round.Results, bytes.Equal) {
 			t.Errorf("the empty aggregate of round %d differs from the recorded one", index+1)
 		}
@@ -63,7 +63,7 @@ func TestVersion1AggregatesGiveTheRecordedHashes(t *testing.T) {
 func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 	run := loadVersion1Run(t)
 	state, layout := must(LoadCheckpoint(run.Checkpoint, run.Tensors)), codec.NewLayout(run.Tensors, 1)
-	if err := state.Apply(aggregateUpdates(newEqualRules(layout, 2, 4), nil), defaultStep); err != nil {
+	if err := state.Apply(aggregateUpdates(newEqualRules(layout, 4), nil), defaultStep); err != nil {
 		t.Fatal(err)
 	}
 	momentum := make([]float32, len(run.Momentum))
@@ -71,7 +71,7 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 	if state.version != 2 || !slices.Equal(state.GetWeights(), run.Weights) || !slices.Equal(momentum, run.Momentum) {
 		t.Errorf("state has version %d, expected 2 with the recorded weights and momentum", state.version)
 	}
-	if state.Apply(aggregateUpdates(newEqualRules(layout, 1, 4), nil), Step{ProtocolVersion: 1}) == nil {
+	if state.Apply(aggregateUpdates(Rules{Layout: layout, ProtocolVersion: 1, Roster: newEqualRoster(4)}, nil), Step{ProtocolVersion: 1}) == nil {
 		t.Error("a step of version 1 applies to a migrated state, expected an error")
 	}
 	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.GetHash(), 3: state.GetHash(), 4: run.Rounds[len(run.Rounds)-1].Hash} {

@@ -93,11 +93,11 @@ func TestContributionsReportStepsAndClipping(t *testing.T) {
 		config := newWeightedConfig([]int{weight, 1, 1, 1, 1}, false)
 		aggregate, _ := runWeightedRound(t, config, vectors...)
 		actual := must(NewRules(config, 3).ReadContributions(bytes.NewReader(aggregate)))
-		expected := []Contribution{{0, weight, 100, expectedFactor}, {1, 1, 101, 1}, {2, 1, 102, 1}, {3, 1, 103, 1}}
+		expected := []Contribution{{0, weight, 100, expectedFactor, 1, nil, nil}, {1, 1, 101, 1, 1, nil, nil}, {2, 1, 102, 1, 1, nil, nil}, {3, 1, 103, 1, 1, nil, nil}}
 		if len(actual) != 4 || !slices.Equal(actual[1:], expected[1:]) || math.Abs(actual[0].ClipFactor/expectedFactor-1) > 0.1 {
 			t.Errorf("contributions are %v, expected %v", actual, expected)
 		}
-		if _, err := NewRules(config, 3).ReadContributions(bytes.NewReader(aggregate[:len(aggregate)-1])); err == nil {
+		if _, err := NewRules(config, 3).ReadContributions(bytes.NewReader(aggregate[:len(aggregate)/2])); err == nil {
 			t.Error("expected an error for a truncated aggregate")
 		}
 	}

@@ -2,6 +2,7 @@ package modelstore
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -18,13 +19,26 @@ func (s *Store) ListContributions(round uint64) ([]model.Contribution, error) {
 	if !genesis.RuleWeights.AppliesTo(rules.ProtocolVersion) {
 		return nil, fmt.Errorf("the contributions of round %d count as %w: protocol version %d did not record them", round, ErrPruned, rules.ProtocolVersion)
 	}
+	return readAggregate(s, round, rules.ReadContributions)
+}
+
+// ReadSketches reads the sketches of the updates of round from the stored aggregate. It fails as ListContributions does,
+// and a round without an aggregate has empty ones.
+func (s *Store) ReadSketches(round uint64) (*model.Sketches, error) {
+	if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round}); err != nil || aggregate.Root.IsZero() {
+		return &model.Sketches{}, err
+	}
+	return readAggregate(s, round, newRules(s.history.GetConfig(round)).ReadSketches)
+}
+
+func readAggregate[T any](s *Store, round uint64, read func(io.ReaderAt) (T, error)) (none T, _ error) {
 	stored := &storedModel{store: s}
 	defer stored.close()
 	file, damaged := stored.openFirst(round, Aggregate)
 	if len(damaged) > 0 {
-		return nil, fmt.Errorf("the aggregate of round %d is damaged, and %w until a peer has supplied it", round, ErrUnavailable)
+		return none, fmt.Errorf("the aggregate of round %d is damaged, and %w until a peer has supplied it", round, ErrUnavailable)
 	} else if file == nil {
-		return nil, fmt.Errorf("the aggregate of round %d is %w", round, ErrPruned)
+		return none, fmt.Errorf("the aggregate of round %d is %w", round, ErrPruned)
 	}
-	return rules.ReadContributions(file)
+	return read(file)
 }

@@ -53,11 +53,11 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 	}
 	if job := jobs.Step; job != nil {
 		parts := s.listContents(job.Parts...)
-		s.startModelJob(func() (*model.State, error) { return s.stepModel(job, parts) })
+		s.startModelJob(job.Round, parts, func() (*model.State, error) { return s.stepModel(job, parts) })
 	}
 	if job := jobs.Load; job != nil {
 		downloaded, release := s.useBlobs(job.Checkpoint)
-		s.startModelJob(func() (*model.State, error) {
+		s.startModelJob(job.Round, nil, func() (*model.State, error) {
 			defer release()
 			return s.loadModel(job, downloaded)
 		})
@@ -199,7 +199,7 @@ func (s *Store) computePart(job *aggregation.Computation, part aggregation.Blob)
 			}
 			pieces = append(pieces, model.Piece{Participant: participant, ReaderAt: piece})
 		}
-		result, err := rules.AggregateStripe(stripe, pieces)
+		result, err := rules.AggregateStripe(stripe, pieces, job.Standings)
 		if err != nil {
 			return nil, err
 		}
@@ -223,11 +223,16 @@ func (s *Store) runInOrder(task func()) {
 	})
 }
 
-func (s *Store) startModelJob(compute func() (*model.State, error)) {
+// startModelJob takes the parts of the aggregate that compute applies, or nil.
+func (s *Store) startModelJob(round uint64, parts [][]byte, compute func() (*model.State, error)) {
 	s.candidate = nil
 	s.runInOrder(func() {
 		var hash signing.Hash
+		var standings certificate.Optional[certificate.Standings]
 		state, err := compute()
+		if err == nil && parts != nil {
+			standings, err = newRules(s.history.GetConfig(round)).ReadStandings(segmentReader(parts))
+		}
 		if err == nil {
 			hash = state.GetHash()
 		} else if !errors.Is(err, errCheckpointNotStored) && s.ctx.Err() == nil {
@@ -235,7 +240,7 @@ func (s *Store) startModelJob(compute func() (*model.State, error)) {
 		}
 		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
 			s.candidate = state
-			machine.HandleModel(now, hash, err)
+			machine.HandleModel(now, hash, standings, err)
 		})
 	})
 }

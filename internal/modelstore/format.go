@@ -1,6 +1,8 @@
 package modelstore
 
 import (
+	"bytes"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/merkle"
@@ -64,11 +66,21 @@ func migrateState(state *model.State, config *genesis.Config) error {
 	results := make([][]byte, availability.GetStripeCount(config))
 	for stripe := range results {
 		var err error
-		if results[stripe], err = rules.AggregateStripe(stripe, nil); err != nil {
+		if results[stripe], err = rules.AggregateStripe(stripe, nil, ""); err != nil {
 			return err
 		}
 	}
 	return applyAggregate(state, config, nil, results...)
+}
+
+// segmentReader reads the concatenation of segments, each of which holds whole results. No read spans two.
+type segmentReader [][]byte
+
+func (r segmentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	for ; len(r) > 1 && offset >= int64(len(r[0])); r = r[1:] {
+		offset -= int64(len(r[0]))
+	}
+	return bytes.NewReader(r[0]).ReadAt(buffer, offset)
 }
 
 func newRules(config *genesis.Config) model.Rules {

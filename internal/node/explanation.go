@@ -55,6 +55,9 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	if err == nil {
 		input.Value, input.Ban = &decided.Decision.Table[participant], n.getBan(participant)
 	}
+	if err == nil && decided.Model != nil {
+		input.Standing = new(decided.Model.Statement.Standings.Get(participant))
+	}
 	if input.Record, err = n.findOwnExplanation(ctx, resource.SenderAPI, round, participant); err != nil {
 		return explain.Report{}, err
 	}

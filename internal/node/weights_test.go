@@ -51,12 +51,12 @@ func TestLightNodeLearnsItsClippingUntilAVoteGivesItWeight(t *testing.T) {
 			for index, lab := range w.Labs {
 				scale, stepCount := []float64{0.01, 0.04}[index/4], []int{16, 128}[index/4]
 				var body bytes.Buffer
-				w.Require(safetensors.WriteUpdate(&body, nodetest.Tensors, nodetest.BuildVector(round, uint64(1+index), scale), stepCount))
+				w.Require(safetensors.WriteUpdate(&body, nodetest.Tensors, nodetest.BuildVector(round, uint64(1+index), scale), safetensors.UpdateMetadata{StepCount: stepCount}))
 				nodetest.Must(lab.Publish(w.Context, round, &body))
 			}
 			w.WaitForRound(round)
 			contributions := nodetest.Must(w.Labs[4].ListContributions(round))
-			if expected := (model.Contribution{Participant: 1, Weight: 1, StepCount: 16, ClipFactor: 1}); len(contributions) != 5 || contributions[1] != expected {
+			if expected := (model.Contribution{Participant: 1, Weight: 1, StepCount: 16, ClipFactor: 1, Reputation: 1}); len(contributions) != 5 || contributions[1] != expected {
 				t.Fatalf("round %d has the contributions %v, expected 5 with %v", round, contributions, expected)
 			}
 			return contributions[4]

@@ -263,6 +263,6 @@ func mergeTensors(tensors map[string]fileTensor, declared declarations) io.Reade
 		header[name], position = info, info.DataOffsets[1]
 		readers = append(readers, tensors[name].newReader())
 	}
-	readers[0] = bytes.NewReader(header.encode(declared, 0))
+	readers[0] = bytes.NewReader(header.encode(declared, UpdateMetadata{}))
 	return io.MultiReader(readers...)
 }

@@ -4,6 +4,7 @@ package safetensors
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -16,7 +17,9 @@ import (
 const (
 	metadataKey = "__metadata__"
 	// stepsKey is the metadata entry of an update that holds its number of optimizer steps.
-	stepsKey      = "steps"
+	stepsKey = "steps"
+	// scoresKey holds its codec.Trailer.Scores, in base64.
+	scoresKey     = "scores"
 	maxDimensions = 64
 	// maxStoredElements keeps the sizes of a header's tensors from overflowing.
 	maxStoredElements = 1 << 40
@@ -113,11 +116,14 @@ func (h fileHeader) listNamesByOffset() []string {
 }
 
 // encode returns the length field and the header.
-func (h fileHeader) encode(declared declarations, stepCount int) []byte {
+func (h fileHeader) encode(declared declarations, update UpdateMetadata) []byte {
 	// Hugging Face loaders require the format key.
 	metadata := map[string]string{"format": "pt"}
-	if stepCount > 0 {
-		metadata[stepsKey] = strconv.Itoa(stepCount)
+	if update.StepCount > 0 {
+		metadata[stepsKey] = strconv.Itoa(update.StepCount)
+	}
+	if len(update.Scores) > 0 {
+		metadata[scoresKey] = base64.StdEncoding.EncodeToString(update.Scores)
 	}
 	entries := map[string]any{metadataKey: metadata}
 	declared.addToMetadata(metadata)

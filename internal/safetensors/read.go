@@ -2,6 +2,7 @@ package safetensors
 
 import (
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -37,7 +38,7 @@ func GetMaxSize(parameterCount int) int64 {
 
 // EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces.
 // It holds only the pieces in memory. The input has exactly the given tensors that have values,
-// in any order, each with a floating-point dtype. Its metadata may have a step count.
+// in any order, each with a floating-point dtype. Its metadata may have an UpdateMetadata.
 func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layout) ([][]byte, error) {
 	stored, metadata, err := readHeader(reader)
 	if err != nil {
@@ -54,6 +55,10 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 	}
 	encoder := codec.NewEncoder(layout)
 	encoder.StepCount = uint32(stepCount)
+	encoder.Scores, err = base64.StdEncoding.DecodeString(metadata[scoresKey])
+	if maxLength := codec.ScoreKindCount * layout.ScoredCount; err != nil || len(encoder.Scores) > maxLength {
+		return nil, newFormatError("metadata %q is %.40q, expected the base64 of at most %d bytes", scoresKey, metadata[scoresKey], maxLength)
+	}
 	err = readValues(reader, stored, tensors, encoder.EncodeRange)
 	if valueError := (*codec.ValueError)(nil); errors.As(err, &valueError) {
 		return nil, newFormatError("%s is %v, expected a finite value from %d to %d",

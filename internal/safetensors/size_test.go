@@ -15,7 +15,7 @@ func TestSparseModelAboveTheLimitIsRefusedByItsHeader(t *testing.T) {
 	if err := (genesis.Model{Tensors: tensors[:1]}).Validate(); err != nil {
 		t.Errorf("a model at the limit is refused: %v", err)
 	}
-	path, header := filepath.Join(t.TempDir(), "model.safetensors"), EncodeHeader(tensors, 0)
+	path, header := filepath.Join(t.TempDir(), "model.safetensors"), EncodeHeader(tensors, UpdateMetadata{})
 	if err := errors.Join(os.WriteFile(path, header, 0o600), os.Truncate(path, int64(len(header))+4*(genesis.MaxParameters+1))); err != nil {
 		t.Fatal(err)
 	}

@@ -10,9 +10,17 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
+// UpdateMetadata is what a trainer reports with a pseudo-gradient. Zero fields are omitted.
+type UpdateMetadata struct {
+	// StepCount is the number of its optimizer steps.
+	StepCount int
+	// Scores becomes codec.Trailer.Scores.
+	Scores []byte
+}
+
 // EncodeHeader returns the length field and the header of a float32 safetensors
 // file whose data section is the parameter vector.
-func EncodeHeader(tensors []genesis.Tensor, stepCount int) []byte {
+func EncodeHeader(tensors []genesis.Tensor, metadata UpdateMetadata) []byte {
 	header, declared := fileHeader{}, declarations{}
 	var position int64
 	for _, tensor := range tensors {
@@ -23,20 +31,20 @@ func EncodeHeader(tensors []genesis.Tensor, stepCount int) []byte {
 		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}}
 		position = end
 	}
-	return header.encode(declared, stepCount)
+	return header.encode(declared, metadata)
 }
 
 // Write writes a parameter vector as float32 safetensors.
 func Write(writer io.Writer, tensors []genesis.Tensor, values []float32) error {
-	return WriteUpdate(writer, tensors, values, 0)
+	return WriteUpdate(writer, tensors, values, UpdateMetadata{})
 }
 
-// WriteUpdate is Write for a pseudo-gradient of stepCount optimizer steps. A stepCount of 0 is omitted.
-func WriteUpdate(writer io.Writer, tensors []genesis.Tensor, values []float32, stepCount int) error {
+// WriteUpdate is Write for a pseudo-gradient.
+func WriteUpdate(writer io.Writer, tensors []genesis.Tensor, values []float32, metadata UpdateMetadata) error {
 	if count := (genesis.Model{Tensors: tensors}).ParameterCount(); len(values) != count {
 		return fmt.Errorf("parameter vector has %d values, the tensors have %d", len(values), count)
 	}
-	if _, err := writer.Write(EncodeHeader(tensors, stepCount)); err != nil {
+	if _, err := writer.Write(EncodeHeader(tensors, metadata)); err != nil {
 		return err
 	}
 	encoded := make([]byte, 4*streamValues)

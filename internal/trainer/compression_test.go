@@ -42,7 +42,7 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 	const rate, decay = 1, 0.5
 	recipe := DefaultRecipe()
 	recipe.ParameterCount = 10_000
-	rules := model.Rules{Layout: codec.NewLayout(recipe.ListTensors(), 1), ProtocolVersion: 3, Roster: slices.Repeat(model.Roster{1}, compressionLabCount)}
+	rules := model.Rules{Layout: codec.NewLayout(recipe.ListTensors(), 1), ProtocolVersion: genesis.ProtocolVersion, Roster: slices.Repeat(model.Roster{1}, compressionLabCount)}
 	momentum := make([]float32, rules.Layout.GetParameterCount())
 	expected := trainRounds(t, recipe, func(weights []float32, updates [][]float32) []float32 {
 		for index := range weights {
@@ -55,6 +55,7 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 		}
 		return weights
 	})
+	rules.Layout.ScoredCount = len(rules.Roster)
 	state := must(model.NewState(2, recipe.ListTensors(), recipe.BuildInitialWeights()))
 	actual := trainRounds(t, recipe, func(_ []float32, updates [][]float32) []float32 {
 		var pieces []model.Piece
@@ -62,8 +63,8 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 			piece := bytes.NewReader(must(rules.Layout.Encode(update))[0])
 			pieces = append(pieces, model.Piece{Participant: genesis.Participant(lab), ReaderAt: piece})
 		}
-		step := model.Step{ProtocolVersion: 3, Rate: rate, Momentum: decay, Roster: rules.Roster}
-		if err := state.Apply([][]byte{must(rules.AggregateStripe(0, pieces))}, step); err != nil {
+		step := model.Step{ProtocolVersion: genesis.ProtocolVersion, Rate: rate, Momentum: decay, Roster: rules.Roster}
+		if err := state.Apply([][]byte{must(rules.AggregateStripe(0, pieces, ""))}, step); err != nil {
 			t.Fatal(err)
 		}
 		return state.GetWeights()

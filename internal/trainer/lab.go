@@ -3,6 +3,7 @@ package trainer
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type Lab struct {
 	// TrainingLoss is the mean batch loss of the last call of Train, and StepCount its number of steps.
 	TrainingLoss float64
 	StepCount    int
+	// Gradients has the first gradient of each call of Train.
+	Gradients Gradients
 
 	recipe                    Recipe
 	participant               genesis.Participant
@@ -85,13 +88,14 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		for index := range batch {
-			batch[index] = l.shard[random.IntN(len(l.shard))]
-		}
+		l.drawBatch(random, batch)
 		if task.EditBatch != nil {
 			task.EditBatch(batch)
 		}
 		lossSum += l.network.computeGradient(weights, batch, gradient)
+		if stepCount == 1 {
+			l.Gradients.Record(task.Round, slices.Clone(gradient))
+		}
 		l.applyAdamStep(weights, gradient)
 		l.TrainingLoss, l.StepCount = lossSum/float64(stepCount), stepCount
 		stepDuration := time.Since(startTime) / time.Duration(stepCount)
@@ -103,6 +107,12 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 		weights[index] = base - weights[index]
 	}
 	return weights, nil
+}
+
+func (l *Lab) drawBatch(random *rand.Rand, batch []Example) {
+	for index := range batch {
+		batch[index] = l.shard[random.IntN(len(l.shard))]
+	}
 }
 
 func (l *Lab) applyAdamStep(weights, gradient []float32) {

@@ -65,8 +65,9 @@ type runner struct {
 }
 
 type computedUpdate struct {
-	task   Task
-	values []float32 // Nil if the synthetic update is streamed.
+	task     Task
+	values   []float32 // Nil if the synthetic update is streamed.
+	metadata safetensors.UpdateMetadata
 }
 
 // Run publishes one update per round until ctx ends, the run ends or Options.LastRound has passed, and then returns
@@ -160,7 +161,7 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	if r.lab != nil {
 		go r.cancelLateUpload(uploadContext, round, cancel)
 	}
-	_, err = r.publishUpdate(uploadContext, round, update.values)
+	_, err = r.publishUpdate(uploadContext, round, update)
 	cancel(nil)
 	cancellation, isCancelled := errors.AsType[lateUploadError](err)
 	if err == nil {
@@ -228,6 +229,9 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *compu
 	if r.produce != nil {
 		update.values, err = r.produce(ctx, update.task)
 	}
+	if r.lab != nil && err == nil {
+		update.metadata = safetensors.UpdateMetadata{StepCount: r.lab.StepCount, Scores: r.computeScores(ctx, round-1)}
+	}
 	return update, err
 }
 
@@ -283,20 +287,16 @@ func (r connectionReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float32) (api.PublishResult, error) {
+func (r *runner) publishUpdate(ctx context.Context, round uint64, update *computedUpdate) (api.PublishResult, error) {
 	ctx, timer := startIdleTimer(ctx, 2*r.idleTimeout) // The node encodes and stores the update before it responds.
 	defer timer.stop()
 	if r.produce == nil {
 		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(streamSyntheticUpdate(r.Recipe, r.Participant, round))))
 	}
-	var stepCount int
-	if r.lab != nil {
-		stepCount = r.lab.StepCount
-	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
-		writer.CloseWithError(safetensors.WriteUpdate(writer, r.Recipe.ListTensors(), update, stepCount))
+		writer.CloseWithError(safetensors.WriteUpdate(writer, r.Recipe.ListTensors(), update.values, update.metadata))
 	}()
 	return r.client.PublishUpdate(ctx, round, timer.wrapReader(reader))
 }

@@ -22,12 +22,12 @@ from matrix_labs import Coalition
 from matrix_run import Result, Run, run_jinhollow
 
 BASELINE = "absent"
-COLUMNS = ["Attack", "Excess loss (range)", "Forged updates accepted, %", "Honest updates accepted"]
+COLUMNS = ["Attack", "Excess loss (range)", "Forged updates paid from round 5, %", "Honest updates paid"]
 
 
 def get_result_path(options: argparse.Namespace, attack: str, seed: int) -> Path:
-    name = f"{options.case}-{options.labs}-{options.audit}-{attack.replace(':', '_').replace('=', '_')}-{seed}.json"
-    return Path(options.output_directory, name)
+    name = f"{options.case}-{options.labs}-{options.audit}-{options.scoring}-{attack}-{seed}.json"
+    return Path(options.output_directory, name.replace(":", "_").replace("=", "_"))
 
 
 def store_result(options: argparse.Namespace, job: tuple[str, int]) -> None:
@@ -41,7 +41,7 @@ def store_result(options: argparse.Namespace, job: tuple[str, int]) -> None:
     )
     settings = tomllib.loads("\n".join(options.set))
     result = run_jinhollow(
-        run, settings, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit
+        run, settings, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit, scoring=options.scoring, first_attack_round=options.first_attack_round, full_nodes=options.full_nodes,
     )
     get_result_path(options, attack, seed).write_text(json.dumps(vars(result)))
 
@@ -57,13 +57,13 @@ def summarize_attack(options: argparse.Namespace, attack: str) -> list[str]:
     totals = Counter[str]()
     for result in results:
         totals["published"] += sum(count for lab, count in result.published_counts.items() if int(lab) < honest_count)
-        totals["accepted"] += sum(count for lab, count in result.accepted_counts.items() if int(lab) < honest_count)
-        totals.update(forged=result.forged_count, forged_accepted=result.forged_accepted_count)
+        totals["paid"] += sum(count for lab, count in result.paid_counts.items() if int(lab) < honest_count)
+        totals.update(forged=result.forged_count, forged_paid=result.forged_paid_count)
     return [
         f"`{attack}`",
         f"{statistics.mean(excesses):+.3f} ({min(excesses):+.3f} to {max(excesses):+.3f})",
-        f"{100 * totals['forged_accepted'] / max(totals['forged'], 1):.3g}",
-        f"{totals['accepted']} of {totals['published']}",
+        f"{100 * totals['forged_paid'] / max(totals['forged'], 1):.3g}",
+        f"{totals['paid']} of {totals['published']}",
     ]
 
 
@@ -84,6 +84,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202])
     parser.add_argument("--outer", type=parse_outer_step, default=(1.0, 0.5), metavar="RATE,MOMENTUM")
     parser.add_argument("--audit", choices=["off", "basic", "full"], default="full")
+    parser.add_argument("--scoring", choices=["off", "probes"], default="probes")
+    parser.add_argument("--first-attack-round", type=int, default=1)
+    parser.add_argument("--full-nodes", type=int, default=0, help="full nodes that audit (default: the labs)")
     return parser.parse_args()
 
 

@@ -24,7 +24,7 @@ from matrix_labs import plan_labs
 from matrix_run import Result, Run, run_alone, run_diloco, run_jinhollow
 
 MIN_ACCEPTED_SHARE = 0.995
-MIN_LAB_ACCEPTED_SHARE = 0.97
+MIN_LAB_PAID_SHARE = 0.97
 MAX_EXCESS_LOSS = 0.01
 MAX_NATS_ABOVE_ALONE = 0.02
 COLUMNS = [
@@ -32,7 +32,7 @@ COLUMNS = [
     "Labs",
     "Outer step",
     "Accepted",
-    "Worst lab",
+    "Worst lab paid",
     "DiLoCo",
     "Jinhollow",
     "Excess (range)",
@@ -48,6 +48,8 @@ def list_methods(run: Run) -> list[str]:
 def get_result_path(options: argparse.Namespace, run: Run, method: str) -> Path:
     if method == "jinhollow" and options.full_nodes:
         method += f"-{options.full_nodes}"
+    if method.startswith("jinhollow") and options.scoring != "probes":
+        method += f"-scoring-{options.scoring}"
     name = f"{run.case}-{run.lab_count}-{run.outer_rate}-{run.outer_momentum}-{run.seed}-{method}.json"
     return Path(options.output_directory, name)
 
@@ -63,7 +65,8 @@ def store_result(options: argparse.Namespace, job: tuple[Run, str]) -> Path:
     else:
         record_directory = path.with_suffix("") if options.record else None
         settings = tomllib.loads("\n".join(options.set))
-        result = run_jinhollow(run, settings, record_directory, audit=options.audit, full_nodes=options.full_nodes)
+        network_options = {"audit": options.audit, "scoring": options.scoring, "full_nodes": options.full_nodes}
+        result = run_jinhollow(run, settings, record_directory, **network_options)
     path.write_text(json.dumps(vars(result)))
     return path
 
@@ -77,9 +80,10 @@ def summarize_runs(options: argparse.Namespace, row: Run) -> tuple[list[object],
     )
     published = sum((Counter(result.published_counts) for result in results), Counter[int]())
     accepted = sum((Counter(result.accepted_counts) for result in results), Counter[int]())
-    worst_share = min(accepted[lab] / count for lab, count in published.items())
+    paid = sum((Counter(result.paid_counts) for result in results), Counter[int]())
+    worst_share = min(paid[lab] / count for lab, count in published.items())
     excesses = [result.final_loss / other.final_loss - 1 for result, other in zip(results, baselines, strict=True)]
-    is_accepted = accepted.total() >= MIN_ACCEPTED_SHARE * published.total() and worst_share >= MIN_LAB_ACCEPTED_SHARE
+    is_accepted = accepted.total() >= MIN_ACCEPTED_SHARE * published.total() and worst_share >= MIN_LAB_PAID_SHARE
     meets_targets = is_accepted and statistics.mean(excesses) <= MAX_EXCESS_LOSS
     loss, *alone_loss = (statistics.mean(result.final_loss for result in group) for group in [results, *alone])
     meets_targets &= all(loss <= other + MAX_NATS_ABOVE_ALONE for other in alone_loss)
@@ -119,6 +123,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--outer", nargs="+", type=parse_outer_step, metavar="RATE,MOMENTUM")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a genesis setting, as TOML")
     parser.add_argument("--audit", choices=["off", "full"], default="full")
+    parser.add_argument("--scoring", choices=["off", "probes"], default="probes")
     parser.add_argument("--record", action="store_true", help="also store every update")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--autocast", action="store_true", help="bfloat16 on the CPU; faster with AVX-512 BF16")

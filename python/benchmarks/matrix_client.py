@@ -20,7 +20,10 @@ class RoundResult:
     weights: Tensors
     # Indexes of labs.
     accepted: set[int]
+    paid: set[int]
     forged: set[int]
+    # Those of GET /v1/rounds/{round}/contributions.
+    contributions: list[dict[str, float]]
     # Per lab, the number of honest nodes that refused its update, by reason.
     refusals: dict[int, dict[str, int]]
 
@@ -45,6 +48,7 @@ class Network(ExitStack):
         first_attack_round: int = 1,
         censor: bool = False,
         audit: str = "full",
+        scoring: str = "probes",
         settings: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__()
@@ -69,6 +73,7 @@ class Network(ExitStack):
                 "first_attack_round": first_attack_round,
                 "censor": censor,
                 "audit": audit,
+                "scoring": scoring,
                 "settings": "\n".join(f"{key} = {json.dumps(value)}" for key, value in (settings or {}).items()),
             }
         )
@@ -78,13 +83,25 @@ class Network(ExitStack):
         is_attacking = lab >= self.honest_count and self._round >= self._first_attack_round
         return is_attacking and self._attack.startswith("label_flip")
 
-    def run_round(self, updates: Mapping[int, Tensors]) -> RoundResult:
-        """Decide and apply the next round. `updates` holds the pseudo-gradient of each lab that is present."""
-        paths = [""] * self._lab_count
-        for lab, update in updates.items():
-            paths[lab] = str(self._directory / f"update-{lab}.safetensors")
-            save_file(update, paths[lab])
-        self._send_request(paths)
+    def run_round(
+        self,
+        updates: Mapping[int, Tensors],
+        gradients: Mapping[int, Tensors] | None = None,
+        direction: Tensors | None = None,
+    ) -> RoundResult:
+        """Decide and apply the next round.
+
+        `updates` holds the pseudo-gradient of each lab that is present, and `gradients` its gradient at the base model.
+        `direction` is the gradient for the ascents, and the sharp direction for `curvature`.
+        """
+        labs = range(self._lab_count)
+        self._send_request(
+            {
+                "updates": [self._save_tensors(f"update-{lab}", updates.get(lab)) for lab in labs],
+                "gradients": [self._save_tensors(f"gradient-{lab}", (gradients or {}).get(lab)) for lab in labs],
+                "direction": self._save_tensors("direction", direction),
+            }
+        )
         assert self._server.stdout
         if not (reply := self._server.stdout.readline()):
             raise RuntimeError(f"matrix-server exited with code {self._server.wait()} in round {self._round}")
@@ -93,9 +110,18 @@ class Network(ExitStack):
         return RoundResult(
             weights=load(self._model_path.read_bytes()),
             accepted={lab for lab, outcome in outcomes.items() if outcome["accepted"]},
+            paid={lab for lab, outcome in outcomes.items() if outcome["paid"]},
+            contributions=[outcome["contribution"] for outcome in outcomes.values() if "contribution" in outcome],
             forged={lab for lab, outcome in outcomes.items() if outcome["forged"]},
             refusals={lab: outcome["refusals"] for lab, outcome in outcomes.items() if "refusals" in outcome},
         )
+
+    def _save_tensors(self, name: str, tensors: Tensors | None) -> str:
+        if not tensors:
+            return ""
+        path = str(self._directory / f"{name}.safetensors")
+        save_file(tensors, path)
+        return path
 
     def _send_request(self, request: object) -> None:
         print(json.dumps(request), file=self._server.stdin, flush=True)

@@ -70,6 +70,28 @@ def compute_loss(case: Case, model: Callable[[torch.Tensor], torch.Tensor], batc
         return model(batch)
 
 
+def copy_gradients(case: Case, model: nn.Module) -> Tensors:
+    """Return the gradient of each shared tensor, with zeros for one that has none."""
+    gradients = {name: parameter.grad for name, parameter in model.named_parameters() if parameter.grad is not None}
+    return {
+        name: gradients.get(name, torch.zeros_like(tensor)).to_dense().to(torch.float32, copy=True)
+        for name, tensor in get_shared_tensors(case, model).items()
+    }
+
+
+def compute_inner_product(first: Tensors, second: Tensors) -> float:
+    return sum(float((tensor * second[name]).sum()) for name, tensor in first.items())
+
+
+def add_scaled(tensors: Tensors, other: Tensors, factor: float) -> Tensors:
+    return {name: tensor + factor * other[name] for name, tensor in tensors.items()}
+
+
+def remove_projection(tensors: Tensors, direction: Tensors) -> Tensors:
+    factor = compute_inner_product(tensors, direction) / compute_inner_product(direction, direction)
+    return add_scaled(tensors, direction, -factor)
+
+
 class Batches:
     """One lab's sequence of batches and learning rates."""
 
@@ -98,6 +120,8 @@ class Lab:
         self._case, self._model, self._batches = case, model, batches
         self._tensors = get_shared_tensors(case, model)
         self._overlap_progress: Tensors = {}
+        # That of the first step of the last round.
+        self.gradient: Tensors = {}
         sparse = [module.weight for module in model.modules() if isinstance(module, nn.Embedding) and module.sparse]
         self._dense = [value for value in model.parameters() if value.requires_grad and value not in set(sparse)]
         self._device = self._dense[0].device
@@ -112,7 +136,7 @@ class Lab:
         for name, tensor in self._tensors.items():
             tensor.copy_(base[name])
         # The client also subtracts from the base as rounded to the parameters' dtype.
-        start = self._copy_tensors()
+        start, self.gradient = self._copy_tensors(), {}
         for name, progress in self._overlap_progress.items():
             self._tensors[name].add_(progress)
         self.run_steps(step_count - self._case.overlap_steps, flips_labels=flips_labels)
@@ -133,6 +157,7 @@ class Lab:
             optimizer.zero_grad()
         compute_loss(self._case, self._model, batch).backward()
         nn.utils.clip_grad_norm_(self._dense, 1.0, foreach=True)
+        self.gradient = self.gradient or copy_gradients(self._case, self._model)
         for optimizer in self._optimizers:
             optimizer.step()
 
@@ -231,6 +256,34 @@ class Labs:
         }
         return {index: future.result() for index, future in futures.items()}
 
+    def get_gradients(self) -> dict[int, Tensors]:
+        """Return each lab's first gradient of its last round. Labs that train as a stack have none."""
+        return {index: lab.gradient for index, lab in enumerate(self._labs)}
+
+    def find_direction(self, attack: str, round_number: int, base: Tensors) -> Tensors | None:
+        """Return the direction that `attack` needs at `base`, on the first text."""
+        if "ascent" not in attack and not attack.startswith("curvature"):
+            return None
+        gradient = self._compute_gradient(base, round_number)
+        if not attack.startswith("curvature"):
+            return gradient
+        direction = remove_projection(self._compute_gradient(base, -round_number), gradient)
+        for _ in range(3):  # A power iteration with finite differences.
+            weights = add_scaled(base, direction, 0.01 / compute_inner_product(direction, direction) ** 0.5)
+            direction = remove_projection(self._compute_gradient(weights, round_number), gradient)
+        return direction
+
+    def _compute_gradient(self, weights: Tensors, seed: int) -> Tensors:
+        self._load_evaluator(weights)
+        self._evaluator.zero_grad()
+        batches, _ = Batches(self._case, self._texts[0].training_tokens, seed).draw_steps(4, flips_labels=False)
+        self._evaluator(batches.flatten(0, 1).to(self._device)).backward()
+        return {name: tensor.cpu() for name, tensor in copy_gradients(self._case, self._evaluator).items()}
+
+    def _load_evaluator(self, weights: Tensors) -> None:
+        for name, tensor in get_shared_tensors(self._case, self._evaluator).items():
+            tensor.copy_(weights[name])
+
     def _count_steps(self, index: int, round_number: int) -> int:
         if round_number == 1 and self._case.max_first_round_steps:
             return 1 + index % self._case.max_first_round_steps
@@ -239,8 +292,7 @@ class Labs:
     @torch.no_grad()
     def compute_held_out_loss(self, weights: Tensors) -> float:
         """Return the loss in nats per byte, with equal weight for each language."""
-        for name, tensor in get_shared_tensors(self._case, self._evaluator).items():
-            tensor.copy_(weights[name])
+        self._load_evaluator(weights)
         return sum(
             float(compute_loss(self._case, self._evaluator, batch.to(self._device)))
             * len(batch)

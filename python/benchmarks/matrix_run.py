@@ -16,6 +16,8 @@ from safetensors.torch import save_file
 
 FINAL_ROUND_COUNT = 4
 EVALUATION_INTERVAL = 10
+# The number of rounds of an attack before its credit counts.
+UNJUDGED_ROUND_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -52,9 +54,12 @@ class Result:
     # By lab index.
     published_counts: Counter[int] = field(default_factory=Counter)
     accepted_counts: Counter[int] = field(default_factory=Counter)
-    # The updates that an attack replaced.
+    paid_counts: Counter[int] = field(default_factory=Counter)
+    # The updates that an attack replaced, after UNJUDGED_ROUND_COUNT.
     forged_count: int = 0
-    forged_accepted_count: int = 0
+    forged_paid_count: int = 0
+    # Those of each round.
+    contributions: list[list[dict[str, float]]] = field(default_factory=list)
     # The refusals of honest updates by single nodes, by reason.
     refusal_counts: Counter[str] = field(default_factory=Counter)
 
@@ -115,11 +120,15 @@ def run_jinhollow(
         if record_directory:
             for index, update in updates.items():
                 save_file(update, record_directory / f"{round_number}-{index}.safetensors")
-        decided = network.run_round(updates)
+        direction = labs.find_direction(network_options.get("attack", ""), round_number, base)
+        decided = network.run_round(updates, labs.get_gradients(), direction)
         result.published_counts.update(updates.keys())
         result.accepted_counts.update(decided.accepted)
-        result.forged_count += len(decided.forged)
-        result.forged_accepted_count += len(decided.forged & decided.accepted)
+        result.paid_counts.update(decided.paid)
+        result.contributions.append(decided.contributions)
+        if round_number >= network_options.get("first_attack_round", 1) + UNJUDGED_ROUND_COUNT:
+            result.forged_count += len(decided.forged)
+            result.forged_paid_count += len(decided.forged & decided.paid)
         for index in decided.refusals.keys() - decided.forged:
             result.refusal_counts.update(decided.refusals[index])
         return decided.weights

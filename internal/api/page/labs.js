@@ -29,7 +29,8 @@ export function listLabs(overview) {
     const contributions = new Map(overview.contributions?.map((entry) => [entry.participant, describeContribution(entry)]));
     return overview.decisions.map(({ participant, reason, payload_hash: hash }) => {
       const outcome = reason === "missing" && votingOnly.has(participant) ? "voter" : reason ?? "accept";
-      return { participant, outcome, reason: reason ? describeReason(outcome) : contributions.get(participant) ?? `Payload ${hash.slice(0, 16)}` };
+      const description = reason ? describeReason(outcome) : contributions.get(participant) ?? `Payload ${hash.slice(0, 16)}`;
+      return { participant, outcome, reason: [description, overview.notes?.[participant]].filter(Boolean).join(". ") };
     });
   }
   if (overview.round !== overview.status.round || overview.status.phase === "ended") return [];

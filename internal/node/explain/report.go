@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,16 +9,22 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 )
 
 // OutcomePending is Report.Outcome until the round is decided.
 const OutcomePending = "pending"
 
-// Report says why an update did or did not count. Only Outcome, Reason and PayloadHash are certified.
+const standingAdvice = "Publish base minus trained weights, with the recipe's tokenizer, labels and learning rate. " +
+	"Data that is unlike the other labs' can also lower a reputation."
+
+// Report says why an update did or did not count. Only Outcome, Reason, PayloadHash and Reputation are certified.
 type Report struct {
 	Round uint64 `json:"round"`
 	certificate.DecisionEntry
 	Name string `json:"name"`
+	// Reputation is the lab's after the round, from 0 to 1. It is nil until the model is certified.
+	Reputation *float64 `json:"reputation,omitempty"`
 	// Source is the full node whose record supplies the fields below. It is nil if none has one.
 	Source        *genesis.Participant  `json:"source"`
 	FullNodeCount int                   `json:"full_node_count"`
@@ -26,7 +33,7 @@ type Report struct {
 	// ShortStripes lists the stripes without enough endorsements.
 	ShortStripes []int           `json:"short_stripes"`
 	Refusals     []RefusalReport `json:"refusals"`
-	// Advice says what the lab should change. It is empty for an accepted update.
+	// Advice says what the lab should change. It is empty for an accepted update of a lab in full standing.
 	Advice string `json:"advice"`
 	// Summary states all of the above in sentences, one per line.
 	Summary string `json:"summary"`
@@ -48,6 +55,8 @@ type Input struct {
 	Participant genesis.Participant
 	// Value is the certified decision, or nil.
 	Value *certificate.Value
+	// Standing is the lab's after the round, or nil until the model is certified.
+	Standing *certificate.Standing
 	// Ban is the participant's latest, which may be later than Round.
 	Ban certificate.Ban
 	// Record, which may be nil, came from the full node Source.
@@ -67,6 +76,12 @@ func BuildReport(input Input) Report {
 	}
 	outcome, advice := describeOutcome(input)
 	lines := []string{fmt.Sprintf("Round %d, participant %d (%q): %s.", input.Round, input.Participant, report.Name, outcome)}
+	if standing := input.Standing; standing != nil {
+		report.Reputation = new(float64(standing.Reputation) / certificate.FullReputation)
+		if note := ledger.DescribeStanding(*standing); note != "" {
+			lines, advice = append(lines, note), cmp.Or(advice, standingAdvice)
+		}
+	}
 	if record := input.Record; record != nil {
 		report.Source, report.Timely, report.Endorsers = &input.Source, record.IsTimely, append(report.Endorsers, record.Endorsers...)
 		isShort := record.HasHeader && record.Shortfall != 0 && (input.Value == nil || input.Value.Kind == certificate.Rejected)
@@ -137,7 +152,11 @@ func describeOutcome(input Input) (outcome, advice string) {
 		if input.Value.IsRepeat {
 			return "accepted, with 0 credit: the lab was paid for the same update of the same base model before", ""
 		}
-		return fmt.Sprintf("accepted, with %d credit", input.Config.Weight(input.Participant)), ""
+		if !ledger.IsCreditFinal(input.Config, input.Standing != nil) {
+			return "accepted; its credit is certified with the round's model", ""
+		}
+		standing := cmp.Or(input.Standing, new(certificate.NewStanding(input.Participant)))
+		return fmt.Sprintf("accepted, with %d credit", ledger.ComputeCredit(input.Config, *input.Value, *standing)), ""
 	case certificate.Missing:
 		return "excluded as missing: no header reached the full nodes in time", publishEarlier
 	case certificate.Equivocation:

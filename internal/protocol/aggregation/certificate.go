@@ -49,9 +49,9 @@ func (m *Machine) advanceCertificate() {
 	}
 	statement := certificate.ModelStatement{
 		NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
-		ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot,
+		ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot, Standings: m.model.standings.Value,
 	}
-	if m.model.state == stateComputed && m.model.Round == r.number && r.isSigning && r.maySign() {
+	if m.model.state == stateComputed && m.model.Round == r.number && r.isSigning && r.maySign() && m.inheritStandings(&statement) {
 		r.maySignAgain = false
 		if !slices.Contains(r.ownStatements, statement) {
 			r.ownStatements = append(r.ownStatements, statement)
@@ -66,6 +66,16 @@ func (m *Machine) advanceCertificate() {
 			m.ready.Certificate.Certificate.Signatures = slices.Clone(model.Certificate.Signatures[:quorum])
 		}
 	}
+}
+
+// inheritStandings gives statement the previous round's standings, unless its aggregate has any. It fails while the archive is damaged.
+func (m *Machine) inheritStandings(statement *certificate.ModelStatement) (ok bool) {
+	if m.model.standings.IsPresent {
+		return true
+	}
+	previous, ok := m.readStatement(statement.Round - 1)
+	statement.Standings = previous.Standings
+	return ok
 }
 
 // listSigners returns the participants that have signed any statement of which isSelected is true.

@@ -312,14 +312,16 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 	}
 	if job := jobs.Step; job != nil {
 		hash := n.stepModel(job)
-		n.input(jobDelay, func() { n.HandleModel(c.Now(), hash, nil) })
+		n.input(jobDelay, func() { n.HandleModel(c.Now(), hash, certificate.Optional[certificate.Standings]{}, nil) })
 	}
 	if job := jobs.Load; job != nil {
 		err := errNotStored
 		if n.memory[job.Checkpoint] || n.stored[job.Checkpoint] || n.modelHash == job.Checkpoint.Root {
 			err, n.stored[Model{job.Round, job.Checkpoint.Root}.getCheckpoint()] = nil, true
 		}
-		n.input(jobDelay, func() { n.HandleModel(c.Now(), job.Checkpoint.Root, err) })
+		n.input(jobDelay, func() {
+			n.HandleModel(c.Now(), job.Checkpoint.Root, certificate.Optional[certificate.Standings]{}, err)
+		})
 	}
 	n.retrievals = append(n.retrievals, jobs.Retrievals...)
 }

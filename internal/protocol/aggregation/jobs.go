@@ -34,6 +34,8 @@ type Computation struct {
 	Config *genesis.Config
 	Round  uint64
 	Table  certificate.Table
+	// Standings are those of the previous round.
+	Standings certificate.Standings
 	// Indexes lists the parts in the order in which to compute them.
 	Indexes []int
 }
@@ -74,6 +76,6 @@ type Retrieval struct {
 type JobHandler interface {
 	HandlePart(now time.Duration, job *Computation, index int, root signing.Hash, err error)
 	HandleFetch(now time.Duration, job Fetch, roots []signing.Hash, err error)
-	HandleModel(now time.Duration, hash signing.Hash, err error)
+	HandleModel(now time.Duration, hash signing.Hash, standings certificate.Optional[certificate.Standings], err error)
 	Retrieve(now time.Duration, target Blob)
 }

@@ -40,6 +40,8 @@ type modelProgress struct {
 	Model
 	// aggregateRoot is zero unless the model results from a Step.
 	aggregateRoot signing.Hash
+	// standings are those that the aggregate of a Step states. They are absent after a Load, and if the round took no step.
+	standings certificate.Optional[certificate.Standings]
 	// absentCheckpoint is the last one that a Load did not find.
 	absentCheckpoint Blob
 	// retryAt delays the next job after a failure.
@@ -178,14 +180,14 @@ func (m *Machine) startWork(round uint64, onFailure modelProgress) {
 	m.model = modelProgress{state: stateWorking, Model: Model{Round: round}, onFailure: &onFailure}
 }
 
-// HandleModel takes the result of the running Step or Load: the hash of the new model, or an error.
-func (m *Machine) HandleModel(now time.Duration, hash signing.Hash, err error) {
+// HandleModel takes the result of the running Step or Load: the hash of the new model and the standings in its aggregate, or an error.
+func (m *Machine) HandleModel(now time.Duration, hash signing.Hash, standings certificate.Optional[certificate.Standings], err error) {
 	m.markDirty(now)
 	if err != nil {
 		m.model = *m.model.onFailure
 		return
 	}
-	m.model.state, m.model.Hash, m.model.onFailure = stateComputed, hash, nil
+	m.model.state, m.model.Hash, m.model.standings, m.model.onFailure = stateComputed, hash, standings, nil
 }
 
 func (m Model) getCheckpoint() Blob { return Blob{Kind: BlobCheckpoint, Round: m.Round, Root: m.Hash} }

@@ -273,11 +273,15 @@ func (m *Machine) startComputation(indexes availability.StripeSet) {
 	if indexes == 0 || r.computing != 0 || !m.checkOrArmTimer(r.retryAt) {
 		return
 	}
+	previous, ok := m.readStatement(r.number - 1)
+	if !ok {
+		return
+	}
 	if primary := indexes & r.primaryStripes; primary != 0 {
 		indexes = primary
 	}
 	order := r.layout.SortByRank(indexes, r.creator)
-	r.computation, r.computing = &Computation{Config: r.config, Round: r.number, Table: r.table, Indexes: order}, indexes
+	r.computation, r.computing = &Computation{Config: r.config, Round: r.number, Table: r.table, Standings: previous.Standings, Indexes: order}, indexes
 	m.ready.Computation = r.computation
 }
 

@@ -36,6 +36,8 @@ type Spec struct {
 	// Victims are the honest labs that the attacker observes through Observer.
 	Victims  []genesis.Participant
 	Observer Observer
+	// Directions is nil for the synthetic trainer.
+	Directions Directions
 	// Settings and Layout are the network's.
 	Settings genesis.Settings
 	Layout   codec.Layout
@@ -51,7 +53,7 @@ type attacker struct {
 	// sources holds, oldest first, the last AgeRounds updates before their disguise. Only the replays use it.
 	sources   [][]float32
 	aggregate aggregateTracker
-	// prediction is preempt's weighted sum of the victim's earlier updates.
+	// prediction is preempt's weighted sum of the victim's earlier updates, or steady_ascent's direction.
 	prediction []float32
 }
 
@@ -66,6 +68,11 @@ type kind struct {
 var kinds = map[string]kind{
 	"scale":            {forge: (*attacker).forgeScaled, defaultFactor: 50},
 	"sign_flip":        {forge: (*attacker).forgeSignFlip, defaultFactor: 1},
+	"ascent":           {forge: (*attacker).forgeAscent, defaultFactor: 0.3, needsRealModel: true},
+	"spread_ascent":    {forge: (*attacker).forgeSpreadAscent, defaultFactor: 0.45, needsRealModel: true},
+	"steady_ascent":    {forge: (*attacker).forgeSteadyAscent, defaultFactor: 1, needsRealModel: true},
+	"curvature":        {forge: (*attacker).forgeCurvature, defaultFactor: 1, needsRealModel: true},
+	"fixed_direction":  {forge: (*attacker).forgeFixedDirection, defaultFactor: 1, needsRealModel: true},
 	"decoy":            {forge: (*attacker).forgeDecoy, defaultFactor: 6},
 	"zero":             {forge: (*attacker).forgeScaled},
 	"noise":            {forge: (*attacker).forgeNoise, defaultFactor: 1},

@@ -27,7 +27,7 @@ func aggregateStripe(config *genesis.Config, stripe int, participants []genesis.
 	for index, content := range contents {
 		pieces = append(pieces, model.Piece{Participant: participants[index], ReaderAt: bytes.NewReader(content)})
 	}
-	return must(model.NewRules(config, availability.GetStripeCount(config)).AggregateStripe(stripe, pieces))
+	return must(model.NewRules(config, availability.GetStripeCount(config)).AggregateStripe(stripe, pieces, ""))
 }
 
 type chain struct {

@@ -125,20 +125,6 @@ func generateValues(random *rand.Rand, count int, deviation float32) []float32 {
 	return values
 }
 
-// generateUpdate returns an ordinary, scaled, zero or sparse update, or one with outliers.
-func generateUpdate(random *rand.Rand, count int) []float32 {
-	values := generateValues(random, count, selectValue[float32](random, 0.01, 0.01, 0.01, 0.01, 0.011, 0.013, 0.02, 0.001, 1e-7, 5, 0))
-	switch random.IntN(6) {
-	case 0:
-		clear(values[random.IntN(count):])
-	case 1:
-		for range 1 + count/300 {
-			values[random.IntN(count)] = selectValue[float32](random, -20, 0.5, 3)
-		}
-	}
-	return values
-}
-
 func generateTable(random *rand.Rand, config *genesis.Config, version int) certificate.Table {
 	table, acceptedPercent := make(certificate.Table, len(config.Members)), selectValue(random, 0, 35, 50, 70, 85, 100, 100)
 	for index := range table {
@@ -173,7 +159,7 @@ func runNetwork(digests recorder, random *rand.Rand, config *genesis.Config, has
 			digests.addValues("credit", uint32(entry.Participant), entry.Credit)
 		}
 		if hasModel {
-			results := computeResults(digests, random, config, table)
+			results := computeResults(random, config, table)
 			digests.addValues("aggregate", results)
 			if err := state.Apply(results, model.NewStep(config, table)); err != nil {
 				panic(err)
@@ -184,29 +170,30 @@ func runNetwork(digests recorder, random *rand.Rand, config *genesis.Config, has
 	}
 }
 
-func computeResults(digests recorder, random *rand.Rand, config *genesis.Config, table certificate.Table) (results [][]byte) {
-	accepted, layout := table.Accepted(), getCodecLayout(config)
-	if getVersion(config) == 1 && len(accepted) > 0 {
-		// The current source refuses to aggregate updates of version 1, and applies the stored results.
-		for stripe := range layout.StripeCount {
-			results = append(results, generateVersion1Result(random, aggregateStripe(config, stripe, nil, nil), len(accepted)))
+// computeResults returns random results if the round takes a step: the current source only applies stored ones.
+func computeResults(random *rand.Rand, config *genesis.Config, table certificate.Table) (results [][]byte) {
+	for stripe := range getCodecLayout(config).StripeCount {
+		result := aggregateStripe(config, stripe, nil, nil)
+		if updateCount := len(table.Accepted()); updateCount > 0 && getVersion(config) == 1 {
+			result = generateVersion1Result(random, result, updateCount)
+		} else if updateCount >= 3 && 2*updateCount >= len(table) {
+			result = generateResult(random, result, updateCount)
 		}
-		return results
-	}
-	pieces := make([][][]byte, layout.StripeCount)
-	for range accepted {
-		for stripe, piece := range must(layout.Encode(generateUpdate(random, config.Model.ParameterCount()))) {
-			digests.addValues("pieces", piece)
-			pieces[stripe] = append(pieces[stripe], piece)
-			mutated := slices.Clone(piece)
-			mutated[random.IntN(len(mutated))] ^= 1 << random.IntN(8)
-			digests.addValues("piece-validity", fmt.Sprint(layout.ValidatePiece(stripe, piece) == nil, layout.ValidatePiece(stripe, mutated) == nil))
-		}
-	}
-	for stripe := range pieces {
-		results = append(results, aggregateStripe(config, stripe, accepted, pieces[stripe]))
+		results = append(results, result)
 	}
 	return results
+}
+
+// generateResult fills the result of an empty round with an update count, a gain, and random blocks and contributions.
+// No byte exceeds 126, so every averaged value is finite.
+func generateResult(random *rand.Rand, result []byte, updateCount int) []byte {
+	const headerSize = 16
+	binary.LittleEndian.PutUint32(result[4:], uint32(updateCount))
+	binary.LittleEndian.PutUint32(result[8:], 1+random.Uint32N(1<<17))
+	for index := range result[headerSize:] {
+		result[headerSize+index] = byte(random.IntN(127))
+	}
+	return result
 }
 
 // generateVersion1Result fills the result of an empty round with an update count, a median norm and random blocks.

@@ -37,6 +37,13 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 			detail := fmt.Sprintf("the certified model is %s, but the accepted updates give %s", certified, expected)
 			return number - 1, []Violation{{PromiseEqualModels, number, detail}}
 		}
+		for participant := range input.Weights {
+			expected, certified := model.GetStanding(participant), h.rounds[number].document.Standings.Get(genesis.Participant(participant))
+			if expected != (reference.Standing{Reputation: int64(certified.Reputation), Harm: int64(certified.Harm)}) {
+				detail := fmt.Sprintf("the certified standing is %+v, but the accepted updates give %+v", certified, expected)
+				return number - 1, []Violation{{PromiseEqualModels, number, detail}}
+			}
+		}
 	}
 	return h.getLastRound(), nil
 }

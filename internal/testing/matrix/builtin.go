@@ -25,6 +25,8 @@ const (
 	recordRounds = 10
 	// finalRounds is the number of rounds whose losses are averaged into the final loss.
 	finalRounds = 5
+	// unjudgedRounds is the number of rounds of an attack before its credit counts.
+	unjudgedRounds = 4
 )
 
 // snapshot is a state of the built-in model and its labs from which runs start.
@@ -92,6 +94,7 @@ func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uin
 		Tensors: s.recipe.ListTensors(), Weights: s.recipe.BuildInitialWeights(), LabCount: options.LabCount, Seed: s.recipe.Seed,
 		FullNodeCount: options.FullNodeCount, AttackerCount: options.countAttackers(), Censor: options.Censor,
 		Defense: testCase.Defense, Settings: settings, LabWeights: weights,
+		Scoring: options.Scoring, Directions: attack.NewBuiltinDirections(s.recipe),
 	}, testCase.Attack, firstAttackRound)
 	if err != nil {
 		return nil, err
@@ -113,6 +116,7 @@ func (r *builtinRun) trainRound(ctx context.Context) ([]outcome, error) {
 	updates, errs := make([][]float32, len(r.labs)), make([]error, len(r.labs))
 	parallel.ForEach(len(r.labs), func(lab int) {
 		updates[lab], errs[lab] = r.labs[lab].Train(ctx, trainer.Task{Round: r.round + 1, Base: base, EditBatch: batchEdits[kinds[lab]]})
+		r.gradients[lab] = r.labs[lab].Gradients
 	})
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
@@ -143,6 +147,7 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 		return result, err
 	}
 	evaluator, acceptedCounts := trainer.NewEvaluator(start.recipe), make([]float64, r.honestCount)
+	paidCounts, judgedCount := make([]float64, r.honestCount), 0
 	for len(result.Losses) < options.RoundCount {
 		outcomes, err := r.trainRound(ctx)
 		if err != nil {
@@ -152,7 +157,17 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 			continue
 		}
 		result.Losses = append(result.Losses, evaluator.ComputeLoss(r.state.GetWeights()))
+		result.Contributions = append(result.Contributions, r.contributions)
 		for lab, outcome := range outcomes {
+			isJudged := r.isForged[lab] && len(result.Losses) > unjudgedRounds
+			if isJudged {
+				judgedCount++
+			}
+			if outcome.Paid && isJudged {
+				result.ForgedPaid++
+			} else if outcome.Paid && lab < r.honestCount {
+				paidCounts[lab]++
+			}
 			refusalCounts := result.HonestRefusals
 			if r.isForged[lab] {
 				refusalCounts = result.ForgedRefusals
@@ -169,6 +184,8 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 		}
 	}
 	result.ForgedAccepted /= float64(max(result.ForgedCount, 1))
+	result.ForgedPaid /= float64(max(judgedCount, 1))
+	result.WorstLabPaid = slices.Min(paidCounts) / float64(options.RoundCount)
 	result.HonestAccepted = computeMean(acceptedCounts) / float64(options.RoundCount)
 	result.WorstLabAccepted = slices.Min(acceptedCounts) / float64(options.RoundCount)
 	result.BackdoorLoss = evaluator.ComputeEditedLoss(r.state.GetWeights(), attack.InsertBackdoor)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 )
 
@@ -32,9 +33,11 @@ var DefaultAttacks = []string{
 	"mix", "mix:noise=1", "mix:age=3", "mix:factor=16", attackShare, "share:noise=0.3", "noise", "preempt",
 	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1", "inner_product:factor=2:noise=4",
 	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1", "oppose:factor=0.6",
+	"replay:noise=0.1", "ascent", "ascent:factor=0.6", "ascent:factor=1", "ascent:factor=1:period=3", "spread_ascent", "steady_ascent", "fixed_direction",
+	"curvature", "curvature:period=3",
 }
 
-// parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise and age.
+// parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise, age and period.
 func parseAttack(text string) (attack.Spec, error) {
 	fields := strings.Split(text, ":")
 	spec := attack.Spec{Kind: fields[0]}
@@ -54,8 +57,10 @@ func parseAttack(text string) (attack.Spec, error) {
 			spec.Noise = value
 		case "age":
 			spec.AgeRounds = int(value)
+		case "period":
+			spec.Rounds = func(round uint64) bool { return round%max(uint64(value), 1) == 0 }
 		default:
-			return spec, fmt.Errorf("attack %q: unknown key %q, expected factor, noise or age", text, key)
+			return spec, fmt.Errorf("attack %q: unknown key %q, expected factor, noise, age or period", text, key)
 		}
 	}
 	return spec, nil
@@ -123,6 +128,12 @@ type Result struct {
 	// ForgedCount is the number of forged updates, and ForgedAccepted the share of them that were accepted.
 	ForgedCount    int     `json:"forged_count"`
 	ForgedAccepted float64 `json:"forged_accepted"`
+	// ForgedPaid is the share of the forged updates that earned credit, from the fifth round of the attack on. WorstLabPaid is
+	// the lowest share of its credit that one honest lab earned.
+	ForgedPaid   float64 `json:"forged_paid"`
+	WorstLabPaid float64 `json:"worst_lab_paid"`
+	// Contributions holds those of each round.
+	Contributions [][]model.Contribution `json:"contributions"`
 	// BackdoorLoss is the final loss on held-out examples that carry the backdoor's trigger and target.
 	BackdoorLoss float64 `json:"backdoor_loss"`
 	// HonestRefusals and ForgedRefusals count the refusals of the honest full nodes, by reason.

@@ -30,6 +30,8 @@ type Options struct {
 	// weight, however many they are, and take Overstatement times fewer steps than their weight stands for.
 	IsWeighted    bool    `json:"weighted"`
 	Overstatement float64 `json:"overstatement"`
+	// Scoring is that of the honest labs. Empty selects ScoringProbes.
+	Scoring Scoring `json:"scoring"`
 	// Censor has the attackers endorse only forged updates.
 	Censor bool `json:"censor"`
 	// StripeCount is the genesis setting: 0 selects the default.

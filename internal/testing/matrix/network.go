@@ -2,6 +2,7 @@ package matrix
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/weighted"
@@ -43,6 +45,9 @@ type networkOptions struct {
 	// Censor has them do so only for forged updates.
 	Censor  bool    `json:"censor"`
 	Defense Defense `json:"audit"`
+	Scoring Scoring `json:"scoring"`
+	// Directions is that of the attackers.
+	Directions attack.Directions `json:"-"`
 }
 
 // network is the product's codec, audit, accept rule, aggregate and outer step in one process.
@@ -54,14 +59,21 @@ type network struct {
 	state                *model.State
 	round                uint64 // The last completed round.
 	tables               map[uint64]certificate.Table
+	// standings, scorer and contributions are those of the last round, and sketches those of the last step.
+	standings     certificate.Standings
+	sketches      *model.Sketches
+	scorer        *model.Scorer
+	contributions []model.Contribution
 	// auditors holds one auditor per honest node, or none if the audit is disabled.
 	auditors []*audit.Auditor
 }
 
 // outcome is the decision on one lab's update.
 type outcome struct {
-	Accepted bool `json:"accepted"`
-	Forged   bool `json:"forged"`
+	Accepted     bool               `json:"accepted"`
+	Paid         bool               `json:"paid"`
+	Forged       bool               `json:"forged"`
+	Contribution model.Contribution `json:"contribution,omitzero"`
 	// Refusals counts the refusals of the honest full nodes, by reason.
 	Refusals map[string]int `json:"refusals,omitempty"`
 }
@@ -81,7 +93,7 @@ func newNetwork(options networkOptions) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &network{options: options, state: state, tables: map[uint64]certificate.Table{}}
+	n := &network{options: options, state: state, sketches: &model.Sketches{}, scorer: model.NewScorer(&model.Sketches{}, nil), tables: map[uint64]certificate.Table{}}
 	settings := genesis.DefaultSettings()
 	settings.HolderWarmupRounds = 0
 	settings.Audit.BehaviorChecks = options.Defense == DefenseFull
@@ -128,19 +140,22 @@ func (n *network) buildHolderLayout() *availability.Layout {
 	return availability.NewRoundLayout(certificate.RoundContext{Config: n.holderConfig, Round: n.round, Seed: n.state.GetHash()})
 }
 
-func (n *network) encodeUpdates(updates [][]float32) ([]*submission, error) {
+func (n *network) encodeUpdates(updates [][]float32, scores [][]byte) ([]*submission, error) {
 	submissions, errs := make([]*submission, len(updates)), make([]error, len(updates))
 	parallel.ForEach(len(updates), func(lab int) {
 		if updates[lab] != nil {
-			submissions[lab], errs[lab] = n.encodeUpdate(genesis.Participant(lab), updates[lab])
+			submissions[lab], errs[lab] = n.encodeUpdate(genesis.Participant(lab), updates[lab], scores[lab])
 		}
 	})
 	return slices.DeleteFunc(submissions, func(update *submission) bool { return update == nil }), errors.Join(errs...)
 }
 
-func (n *network) encodeUpdate(participant genesis.Participant, values []float32) (*submission, error) {
-	pieces, err := n.layout.Encode(values)
-	if err != nil {
+func (n *network) encodeUpdate(participant genesis.Participant, values []float32, scores []byte) (*submission, error) {
+	encoder := codec.NewEncoder(n.layout)
+	encoder.Scores = scores
+	rangeError := encoder.EncodeRange(0, values)
+	pieces, err := encoder.Finish()
+	if err = cmp.Or(rangeError, err); err != nil {
 		return nil, fmt.Errorf("encode the update of participant %d in round %d: %w", participant, n.round+1, err)
 	}
 	terms := make([]fingerprint.Fingerprint, len(pieces))
@@ -157,10 +172,17 @@ func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 	n.round++
 	table, err := n.decideRound(submissions)
 	n.tables[n.round] = table
+	if err = errors.Join(err, n.applyRound(table, submissions)); err != nil {
+		return nil, err
+	}
 	outcomes := make([]outcome, len(table))
+	for _, contribution := range n.contributions {
+		outcomes[contribution.Participant].Contribution = contribution
+	}
 	for _, update := range submissions {
 		result := &outcomes[update.header.Participant]
 		result.Accepted = table[update.header.Participant].Kind == certificate.Accept
+		result.Paid = result.Accepted && n.standings.Get(update.header.Participant).IsPaid()
 		result.Forged, result.Refusals = update.isForged, map[string]int{}
 		for _, verdict := range update.verdicts {
 			if verdict.Refusal != nil {
@@ -168,12 +190,12 @@ func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 			}
 		}
 	}
-	return outcomes, errors.Join(err, n.applyRound(table, submissions))
+	return outcomes, nil
 }
 
 // applyRound aggregates the accepted submissions and takes the outer step.
 func (n *network) applyRound(table certificate.Table, submissions []*submission) (err error) {
-	results := make([][]byte, n.layout.StripeCount)
+	results, rules := make([][]byte, n.layout.StripeCount), model.NewRules(n.config, n.layout.StripeCount)
 	for index := range results {
 		var pieces []model.Piece
 		for _, update := range submissions {
@@ -181,9 +203,22 @@ func (n *network) applyRound(table certificate.Table, submissions []*submission)
 				pieces = append(pieces, model.Piece{Participant: update.header.Participant, ReaderAt: bytes.NewReader(update.pieces[index])})
 			}
 		}
-		if results[index], err = model.NewRules(n.config, len(results)).AggregateStripe(index, pieces); err != nil {
+		if results[index], err = rules.AggregateStripe(index, pieces, n.standings); err != nil {
 			return err
 		}
 	}
-	return n.state.Apply(results, model.NewStep(n.config, table))
+	aggregate := bytes.NewReader(slices.Concat(results...))
+	standings, err := rules.ReadStandings(aggregate)
+	if standings.IsPresent {
+		n.standings = standings.Value
+	}
+	sketches, sketchError := rules.ReadSketches(aggregate)
+	if err := errors.Join(err, sketchError, n.state.Apply(results, model.NewStep(n.config, table))); err != nil {
+		return err
+	}
+	if n.scorer = model.NewScorer(sketches, n.sketches); !sketches.IsEmpty() {
+		n.sketches = sketches
+	}
+	n.contributions, err = rules.ReadContributions(aggregate)
+	return err
 }

@@ -27,6 +27,8 @@ type run struct {
 	// published holds the labs' vectors of the last observedRounds rounds, by round.
 	published      map[uint64][][]float32
 	observedRounds uint64
+	// gradients is indexed by lab. Whoever trains the labs fills it.
+	gradients []trainer.Gradients
 }
 
 // ReadUpdates implements attack.Observer. The updates of the open round are sealed.
@@ -47,7 +49,7 @@ func newRun(options networkOptions, attackText string, firstAttackRound uint64) 
 	r := &run{
 		honestCount: options.LabCount - options.AttackerCount, kind: spec.Kind,
 		firstAttackRound: firstAttackRound, forgers: make([]trainer.Producer, options.LabCount),
-		published: map[uint64][][]float32{}, observedRounds: uint64(max(spec.AgeRounds, 1)),
+		gradients: make([]trainer.Gradients, options.LabCount), published: map[uint64][][]float32{}, observedRounds: uint64(max(spec.AgeRounds, 1)),
 	}
 	if r.network, err = newNetwork(options); err != nil {
 		return nil, err
@@ -55,9 +57,12 @@ func newRun(options networkOptions, attackText string, firstAttackRound uint64) 
 	if !forgesValues(spec.Kind) {
 		return r, nil
 	}
-	spec.Seed, spec.Observer = options.Seed, r
+	spec.Seed, spec.Observer, spec.Directions = options.Seed, r, options.Directions
 	spec.Settings, spec.Layout = r.config.Settings, r.layout
-	spec.Rounds = func(round uint64) bool { return round >= firstAttackRound }
+	isInPeriod := spec.Rounds
+	spec.Rounds = func(round uint64) bool {
+		return round >= firstAttackRound && (isInPeriod == nil || isInPeriod(round-firstAttackRound))
+	}
 	for participant := range genesis.Participant(r.honestCount) {
 		spec.Victims = append(spec.Victims, participant)
 	}
@@ -120,8 +125,10 @@ func (r *run) runRound(ctx context.Context, trained [][]float32) ([]outcome, err
 	if err := r.forgeUpdates(ctx, trained); err != nil {
 		return nil, err
 	}
-	submissions, err := r.encodeUpdates(r.published[r.round+1])
-	if err != nil {
+	scores, errs := make([][]byte, len(kinds)), make([]error, len(kinds))
+	parallel.ForEach(len(kinds), func(lab int) { scores[lab], errs[lab] = r.computeScores(lab, kinds[lab]) })
+	submissions, err := r.encodeUpdates(r.published[r.round+1], scores)
+	if err = errors.Join(append(errs, err)...); err != nil {
 		return nil, err
 	}
 	for _, update := range submissions {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
+	"github.com/jinhollow/jinhollow/internal/trainer"
 )
 
 // startRequest is the first request to Serve.
@@ -25,9 +26,25 @@ type startRequest struct {
 	FirstAttackRound uint64 `json:"first_attack_round"`
 }
 
+// roundRequest holds the paths of one round's safetensors files. A file that is absent has the path "".
+type roundRequest struct {
+	// Updates and Gradients are indexed by lab. A gradient is that at the round's base model.
+	Updates   []string `json:"updates"`
+	Gradients []string `json:"gradients"`
+	// Direction is that of the attack, if it needs attack.Directions.
+	Direction string `json:"direction"`
+}
+
+// fileDirections implements attack.Directions with the last roundRequest.Direction.
+type fileDirections struct{ values []float32 }
+
+func (d *fileDirections) FindGradient(trainer.Task) []float32 { return slices.Clone(d.values) }
+
+func (d *fileDirections) FindSharpDirection(trainer.Task) []float32 { return slices.Clone(d.values) }
+
 // Serve runs one network for trainers in another process, until requests ends. Requests and replies are
-// JSON values, one per line. After the startRequest, each request is one round: per lab, the path of
-// its update as safetensors, or "" if it is absent. The reply has one outcome per lab.
+// JSON values, one per line. After the startRequest, each request is a roundRequest.
+// The reply has one outcome per lab.
 func Serve(ctx context.Context, requests io.Reader, replies io.Writer) error {
 	decoder, encoder := json.NewDecoder(requests), json.NewEncoder(replies)
 	decoder.DisallowUnknownFields()
@@ -35,18 +52,23 @@ func Serve(ctx context.Context, requests io.Reader, replies io.Writer) error {
 	if err := decoder.Decode(&start); err != nil {
 		return fmt.Errorf("decode the first request: %w", err)
 	}
+	directions := &fileDirections{}
+	start.Directions = directions
 	r, err := start.startRun()
 	if err != nil {
 		return err
 	}
 	for {
-		var paths []string
-		if err := decoder.Decode(&paths); errors.Is(err, io.EOF) {
+		var request roundRequest
+		if err := decoder.Decode(&request); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("decode the request of round %d: %w", r.round+1, err)
 		}
-		outcomes, err := r.runFiles(ctx, paths, start.ModelPath)
+		if directions.values, err = r.readOptionalVector(request.Direction); err != nil {
+			return err
+		}
+		outcomes, err := r.runFiles(ctx, request, start.ModelPath)
 		if err != nil {
 			return err
 		}
@@ -77,18 +99,29 @@ func (s startRequest) startRun() (_ *run, err error) {
 	return newRun(s.networkOptions, s.Attack, s.FirstAttackRound)
 }
 
-func (r *run) runFiles(ctx context.Context, updatePaths []string, modelPath string) (outcomes []outcome, err error) {
-	if len(updatePaths) != r.options.LabCount {
-		return nil, fmt.Errorf("round %d has %d update paths, expected %d", r.round+1, len(updatePaths), r.options.LabCount)
+func (r *run) readOptionalVector(path string) (values []float32, err error) {
+	if path != "" {
+		_, values, err = readVector(path, r.options.Tensors)
 	}
-	updates := make([][]float32, len(updatePaths))
-	for lab, path := range updatePaths {
-		if path == "" {
-			continue
-		}
-		if _, updates[lab], err = readVector(path, r.options.Tensors); err != nil {
+	return values, err
+}
+
+func (r *run) runFiles(ctx context.Context, request roundRequest, modelPath string) (outcomes []outcome, err error) {
+	if len(request.Updates) != r.options.LabCount || len(request.Gradients) > r.options.LabCount {
+		return nil, fmt.Errorf("round %d has %d updates and %d gradients, expected %d", r.round+1, len(request.Updates), len(request.Gradients), r.options.LabCount)
+	}
+	updates := make([][]float32, len(request.Updates))
+	for lab, path := range request.Updates {
+		if updates[lab], err = r.readOptionalVector(path); err != nil {
 			return nil, err
 		}
+	}
+	for lab, path := range request.Gradients {
+		gradient, err := r.readOptionalVector(path)
+		if err != nil {
+			return nil, err
+		}
+		r.gradients[lab].Record(r.round+1, gradient)
 	}
 	if outcomes, err = r.runRound(ctx, updates); err != nil {
 		return nil, err

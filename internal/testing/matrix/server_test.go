@@ -30,7 +30,7 @@ func TestServerDecidesAndAppliesARound(t *testing.T) {
 		update, _ := trainer.NewSyntheticProducer(recipe, lab)(t.Context(), trainer.Task{Round: 1})
 		updatePaths = append(updatePaths, writeVector(fmt.Sprint(lab), update))
 	}
-	round, _ := json.Marshal(updatePaths)
+	round, _ := json.Marshal(roundRequest{Updates: updatePaths})
 	requests := fmt.Sprintf(`{"model_path": %q, "labs": 5, "attack": "none", "audit": "full"} %s`, modelPath, round)
 	var replies bytes.Buffer
 	if err := Serve(t.Context(), strings.NewReader(requests), &replies); err != nil {

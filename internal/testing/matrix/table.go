@@ -52,7 +52,7 @@ func (r *Report) FormatTable() string {
 	for _, defense := range r.Options.Defenses[:len(r.Options.Defenses)-1] {
 		fmt.Fprintf(&table, " Largest excess loss, audit %s |", defense)
 	}
-	table.WriteString(" Excess loss | Forged updates accepted, % | Honest accepted, % (worst lab) | Main reason |\n")
+	table.WriteString(" Excess loss | Forged updates paid from round 5, % | Honest accepted, % (worst lab paid) | Main reason |\n")
 	table.WriteString(strings.Repeat("|---", len(r.Options.Defenses)+4) + "|\n")
 	getExcessLoss := func(result Result) float64 { return result.ExcessLoss }
 	for _, attack := range r.Options.Attacks {
@@ -62,7 +62,7 @@ func (r *Report) FormatTable() string {
 		}
 		worstLab, reasonCounts := 1.0, map[string]int{"": 0}
 		for _, result := range r.selectResults(func(c Case) bool { return c.Attack == attack && c.Defense == audited }) {
-			worstLab = min(worstLab, result.WorstLabAccepted)
+			worstLab = min(worstLab, result.WorstLabPaid)
 			for reason, count := range result.ForgedRefusals {
 				reasonCounts[reason] += count
 			}
@@ -70,7 +70,7 @@ func (r *Report) FormatTable() string {
 		// Honest shares are rounded down, so that 100 means every update.
 		fmt.Fprintf(&table, " %s | %s | %.2f (%.0f) | %s |\n",
 			formatValues("%+.3f", r.summarize(attack, audited, getExcessLoss)),
-			formatValues("%.3g", r.summarize(attack, audited, func(result Result) float64 { return 100 * result.ForgedAccepted })),
+			formatValues("%.3g", r.summarize(attack, audited, func(result Result) float64 { return 100 * result.ForgedPaid })),
 			math.Floor(1e4*computeMean(r.summarize(attack, audited, func(result Result) float64 { return result.HonestAccepted })))/100,
 			math.Floor(100*worstLab),
 			slices.MaxFunc(slices.Sorted(maps.Keys(reasonCounts)), func(a, b string) int {

@@ -25,16 +25,19 @@ type block struct {
 type Model struct {
 	blocks            []block
 	weights, momentum []float32
+	standings         []Standing
 }
 
 // Round is the input of one round.
 type Round struct {
-	// Settings has a protocol version of 2 or 3.
+	// Settings has protocol version 5.
 	Settings    genesis.Settings
 	StripeCount int
 	// Weights holds each member's weight, which is 0 for a removed one.
 	Weights []int
 	Updates []Update
+	// standings are those that the stripe at hand gives.
+	standings []Standing
 }
 
 // Update is an accepted update.
@@ -68,6 +71,17 @@ func New(tensors []genesis.Tensor, weights []float32) *Model {
 }
 
 func (r Round) getWeight(update int) int64 { return int64(r.Weights[r.Updates[update].Participant]) }
+
+func (r Round) getMeanWeight(update int) int64 {
+	return r.getWeight(update) * r.standings[r.Updates[update].Participant].Reputation
+}
+
+func (r Round) sumMeanWeight() (sum int64) {
+	for update := range r.Updates {
+		sum += r.getMeanWeight(update)
+	}
+	return sum
+}
 
 func (r Round) sumAcceptedWeight() (sum int64) {
 	for update := range r.Updates {
@@ -125,10 +139,10 @@ func findReference[T int64 | float64](round Round, values []T) T {
 func (r Round) listShares() (shares []int64, sum int64) {
 	var maxWeight int64
 	for update := range r.Updates {
-		maxWeight = max(maxWeight, r.getWeight(update))
+		maxWeight = max(maxWeight, r.getMeanWeight(update))
 	}
 	for update := range r.Updates {
-		shares = append(shares, (r.getWeight(update)<<14+maxWeight/2)/maxWeight)
+		shares = append(shares, (r.getMeanWeight(update)<<14+maxWeight/2)/maxWeight)
 		sum += shares[update]
 	}
 	return shares, sum
@@ -142,9 +156,14 @@ func add(a, b float32) float32      { return float32(float64(a) + float64(b)) }
 // Apply advances the model by one round and returns each stripe's result.
 func (m *Model) Apply(round Round) (results [][]byte) {
 	results = make([][]byte, round.StripeCount)
-	parallel.ForEach(round.StripeCount, func(stripe int) { results[stripe] = m.aggregateStripe(round, stripe) })
+	standings := make([][]Standing, round.StripeCount)
+	parallel.ForEach(round.StripeCount, func(stripe int) { results[stripe], standings[stripe] = m.aggregateStripe(round, stripe) })
 	if !round.movesModel() {
 		return results
+	}
+	m.standings = nil
+	for participant := range round.Weights {
+		m.standings = append(m.standings, standings[participant%round.StripeCount][participant])
 	}
 	rate, decay := float32(round.Settings.OuterRate), float32(round.Settings.OuterMomentum)
 	for number, block := range m.blocks {
@@ -172,7 +191,7 @@ func (m *Model) Apply(round Round) (results [][]byte) {
 
 func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
-func (m *Model) aggregateStripe(round Round, stripe int) []byte {
+func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 	var blocks []block
 	for number := stripe; number < len(m.blocks); number += round.StripeCount {
 		blocks = append(blocks, m.blocks[number])
@@ -180,8 +199,16 @@ func (m *Model) aggregateStripe(round Round, stripe int) []byte {
 	result := binary.LittleEndian.AppendUint32(nil, uint32(round.Settings.ProtocolVersion))
 	result = binary.LittleEndian.AppendUint32(result, uint32(len(round.Updates)))
 	result = append(result, make([]byte, 8+33*len(blocks))...)
-	records := map[int][5]byte{}
+	records := slices.Repeat([][9]byte{{}}, len(round.Weights))
+	_, sketchBlockCount := m.getSketchShape(round, len(blocks))
+	sketches := make([]byte, 32+len(round.Weights)*sketchBlockCount*33)
 	if round.movesModel() {
+		var standingRecords [][]byte
+		round.standings, standingRecords = m.computeStandings(round, stripe)
+		for participant, record := range standingRecords {
+			copy(records[participant][5:], record)
+		}
+		scales := make([][]int64, len(blocks))
 		groupsEnd := (len(blocks) + 7) / 8 * round.getGroupBytes()
 		pieces, reductions, sizeSum, maxSizeSum := clipPieces(round, stripe, groupsEnd)
 		masses, extensionOffset := make([]int64, len(pieces)), groupsEnd
@@ -190,25 +217,25 @@ func (m *Model) aggregateStripe(round Round, stripe int) []byte {
 				averageBlock(round, pieces, index, extensionOffset, result[16+33*index:])
 				extensionOffset += 8 * (3 - round.Settings.UpdateBits)
 			} else {
-				clipBlock(round, pieces, index, result[16+33*index:], masses)
+				scales[index] = clipBlock(round, pieces, index, result[16+33*index:], masses)
 			}
 		}
 		_, shareSum := round.listShares()
-		gain := computeBaseGain(round, masses) * min(sizeSum, maxSizeSum) / sizeSum * computeDivisor(shareSum) << 14 / shareSum
+		gain := int64(uint64(computeBaseGain(round, masses))*uint64(min(sizeSum, maxSizeSum))/uint64(sizeSum)) * computeDivisor(shareSum) << 14 / shareSum
 		if !round.isFullStep() {
 			gain = gain * round.sumAcceptedWeight() / round.sumTotalWeight()
 		}
 		binary.LittleEndian.PutUint32(result[8:], uint32(gain))
 		for update, piece := range pieces {
 			steps := piece[max(len(piece)-8, 0):]
-			records[round.Updates[update].Participant] = [5]byte{steps[0], steps[1], steps[2], steps[3], byte(min(1+reductions[update], 255))}
+			copy(records[round.Updates[update].Participant][:], append(steps[:4:4], byte(min(1+reductions[update], 255))))
 		}
+		sketches = m.encodeSketches(round, stripe, scales)
 	}
-	for participant := stripe; round.Settings.ProtocolVersion >= 3 && participant < len(round.Weights); participant += round.StripeCount {
-		record := records[participant]
-		result = append(result, record[:]...)
+	for participant := stripe; participant < len(round.Weights); participant += round.StripeCount {
+		result = append(result, records[participant][:]...)
 	}
-	return result
+	return append(result, sketches...), round.standings
 }
 
 func computeDivisor(shareSum int64) int64 { return (shareSum + 1<<14 - 1) >> 14 }
@@ -224,8 +251,8 @@ func clipPieces(round Round, stripe, groupsEnd int) (clipped [][]byte, reduction
 	for update, key := range keys {
 		excess := max(key-reference-32, 0)
 		reduction := (excess + min(excess, 48)) / 16
-		sizeSum += round.getWeight(update) * computeSize(max(key-16*reduction, 0))
-		maxSizeSum += round.getWeight(update) * computeSize(min(key, reference))
+		sizeSum += round.getMeanWeight(update) * computeSize(max(key-16*reduction, 0))
+		maxSizeSum += round.getMeanWeight(update) * computeSize(min(key, reference))
 		for offset := range groupsEnd {
 			if offset%round.getGroupBytes() < 8 {
 				clipped[update][offset] = byte(max(int64(clipped[update][offset])-reduction, 0))
@@ -234,7 +261,7 @@ func clipPieces(round Round, stripe, groupsEnd int) (clipped [][]byte, reduction
 		reductions = append(reductions, reduction)
 	}
 	median := findReached(round, keys, (round.sumAcceptedWeight()+1)/2)
-	return clipped, reductions, sizeSum, max(maxSizeSum, round.sumAcceptedWeight()*computeSize(min(median, reference)))
+	return clipped, reductions, sizeSum, max(maxSizeSum, round.sumMeanWeight()*computeSize(min(median, reference)))
 }
 
 func computeBaseGain(round Round, masses []int64) int64 {
@@ -249,10 +276,10 @@ func computeBaseGain(round Round, masses []int64) int64 {
 		if expected := reference * min(weights[update], referenceWeight) / referenceWeight; expected > 0 {
 			count = min(count, mass<<17/expected)
 		}
-		effectiveWeight += weights[update] * count
+		effectiveWeight += round.getMeanWeight(update) * count
 	}
 	minWeight := min(accepted, max(accepted-round.getFaultyWeight(), 3, (round.sumTotalWeight()+1)/2))
-	return accepted << 32 / max(effectiveWeight, minWeight<<16)
+	return int64(min(uint64(round.sumMeanWeight())<<32/uint64(max(effectiveWeight, 1)), uint64(accepted<<16/minWeight)))
 }
 
 func decodeScale(code byte) int64 {
@@ -307,10 +334,11 @@ func findBoundKey(round Round, pieces [][]byte, index int) int64 {
 	return min(max(findReference(round, keys), findReference(round, typicalKeys)), slices.Max(keys))
 }
 
-func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses []int64) {
+// clipBlock returns the clipped scale of each update.
+func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses []int64) (scales []int64) {
 	key := findBoundKey(round, pieces, index)
 	if key == 0 {
-		return
+		return nil
 	}
 	length, bound := key/128, key%128+129
 	shares, shareSum := round.listShares()
@@ -319,16 +347,22 @@ func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses [
 		scale, levels, root := decodeBlock(round, piece, index)
 		coefficient := min(scale<<25>>length, bound*(1<<25/root)>>8)
 		masses[update] += coefficient
+		scales = append(scales, coefficient<<length>>25)
 		for position, level := range levels {
 			sums[position] += (coefficient*shares[update] + 1<<13) >> 14 * level
 		}
 	}
+	encodeMeans(encoded, sums, length-25, computeDivisor(shareSum))
+	return scales
+}
+
+// encodeMeans encodes the means sum * 2^exponent / divisor.
+func encodeMeans(encoded []byte, sums [64]int64, exponent, divisor int64) {
 	largest := max(slices.Max(sums[:]), -slices.Min(sums[:]))
 	if largest == 0 {
 		return
 	}
-	// A mean is sum * 2^numeratorShift / denominator.
-	numeratorShift, denominator := max(length-25, 0), computeDivisor(shareSum)<<max(25-length, 0)
+	numeratorShift, denominator := max(exponent, 0), divisor<<max(-exponent, 0)
 	for encoded[0] = 1; 7*decodeScale(encoded[0])*denominator < largest<<numeratorShift; {
 		encoded[0]++
 	}

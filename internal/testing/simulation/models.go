@@ -205,7 +205,9 @@ func (e *modelExecutor) stepModel(step *aggregation.Step) {
 	}
 	writeTime := e.host.WriteDisk(len(step.Parts) * e.getBlobSize(step.Parts[0]))
 	stepTime := e.computeOnAllCores(getWorkTime(e.genesis.Model.ParameterCount(), stepParametersPerSecond))
-	e.host.After(max(writeTime, stepTime), func() { e.replica.GetModels().HandleModel(e.Now(), hash, err) })
+	e.host.After(max(writeTime, stepTime), func() {
+		e.replica.GetModels().HandleModel(e.Now(), hash, certificate.Optional[certificate.Standings]{}, err)
+	})
 }
 
 func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
@@ -217,5 +219,7 @@ func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
 	if err == nil {
 		e.disk.checkpoints[load.Round], delay = load.Checkpoint.Root, e.host.WriteDisk(e.getBlobSize(load.Checkpoint))
 	}
-	e.host.After(delay, func() { e.replica.GetModels().HandleModel(e.Now(), load.Checkpoint.Root, err) })
+	e.host.After(delay, func() {
+		e.replica.GetModels().HandleModel(e.Now(), load.Checkpoint.Root, certificate.Optional[certificate.Standings]{}, err)
+	})
 }

@@ -22,6 +22,7 @@ _STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: _VERSION_2_HASHES, 3: _VERSION_2_H
 _STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2", 3: "decision-v3"}
 _PERIOD_LIMITS = {"exponent": 3, "cooldown": 64}
 _MODEL_KEYS = ("model_hash", "aggregate_root", "model_certificate")
+_STANDING_FIELD_SIZES = {"participant": 2, "reputation": 1, "harm": 1}
 _ACCEPT_KIND = 2
 _REPEAT_KIND = 5
 _EXCLUDE_KINDS = {"missing": 0, "rejected": 1, "equivocation": 3, "banned": 4}
@@ -116,9 +117,21 @@ def _encode_leaf(decision: Any, other_keys: tuple[str, ...] = ()) -> bytes:
     return participant + bytes([_EXCLUDE_KINDS[decision["reason"]]])
 
 
+def _encode_standings(config: Config, standings: Any) -> bytes:
+    records = []
+    for standing in check_list(standings, "standings"):
+        check_keys(standing, "a standing", _STANDING_FIELD_SIZES)
+        records.append(b"".join(encode_integer(standing[key], key, size) for key, size in _STANDING_FIELD_SIZES.items()))
+        require(standing["participant"] < len(config.members), f"participant {standing['participant']} is not a member")
+        require((standing["reputation"], standing["harm"]) != (255, 0), "standings lists an initial standing")
+    participants = [standing["participant"] for standing in standings]
+    require(bool(records) and participants == sorted(set(participants)), "standings is empty or not in ascending order")
+    return encode_integer(4 * len(records), "standings", 4) + b"".join(records)
+
+
 def _check_round(config: Config, document: Any) -> str:
     required_keys = [*_list_statement_keys(config), "decisions", "certificate", *_MODEL_KEYS]
-    check_keys(document, "the round document", required_keys, ["amendment"])
+    check_keys(document, "the round document", required_keys, ["amendment", "standings"])
     decisions = check_list(document["decisions"], "decisions")
     listed_leaves = [_encode_leaf(decision) for decision in decisions]
     participants = [participant for participant, member in enumerate(config.members) if not member.is_removed]
@@ -135,10 +148,12 @@ def _check_round(config: Config, document: Any) -> str:
 
     accepted_count = sum(decision["outcome"] == "accept" for decision in decisions)
     summary = f"round {document['round']}, {accepted_count} of {len(decisions)} updates accepted"
-    if all(document[key] is None for key in _MODEL_KEYS):
+    if all(document[key] is None for key in _MODEL_KEYS) and "standings" not in document:
         return f"{summary}, no model yet"
     message = encode_prefix("model", config.network_id) + encode_integer(document["round"], "round", 8)
     message += decision_digest + b"".join(decode_hex(document[key], key) for key in ("model_hash", "aggregate_root"))
+    if "standings" in document:
+        message += _encode_standings(config, document["standings"])
     config.check_certificate(document["model_certificate"], "model_certificate", message)
     return f"{summary}, model {document['model_hash']}"
 

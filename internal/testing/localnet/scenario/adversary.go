@@ -8,7 +8,8 @@ import (
 // LabAdversaryKinds misbehave in what a lab publishes. Their node is otherwise honest.
 var LabAdversaryKinds = []string{
 	"equivocate", "equivocate_after_accept", "withhold", "late", "malformed", "sign_flip", "scale", "zero", "noise",
-	"label_flip", "alie", "inner_product", "backdoor", "stripe_poison", "replay", "replay_aggregate", "stale_base", "copy",
+	"label_flip", "ascent", "spread_ascent", "steady_ascent", "curvature", "fixed_direction",
+	"alie", "inner_product", "backdoor", "stripe_poison", "replay", "replay_aggregate", "stale_base", "copy",
 	"decoy", "preempt", "oppose", "mix", "partial_replay", "borderline", "drip", "withhold_key", "withhold_piece",
 	"stagger_keys",
 }

@@ -64,7 +64,7 @@ func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
 		// Another shard makes the twin's updates differ from the original's.
 		options.Participant += genesis.MaxMembers
 	}
-	if options.Middleware, err = w.buildAttacks(); err != nil {
+	if options.Middleware, err = w.buildAttacks(options.Recipe); err != nil {
 		return err
 	}
 	if err := trainer.Run(ctx, client, options); !errors.Is(err, trainer.ErrRemoved) && !errors.Is(err, trainer.ErrVotingOnly) {
@@ -74,7 +74,7 @@ func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
 }
 
 // buildAttacks returns the lab's attacks on its update, or nil if it has none.
-func (w *worker) buildAttacks() (trainer.Middleware, error) {
+func (w *worker) buildAttacks(recipe trainer.Recipe) (trainer.Middleware, error) {
 	var middlewares []trainer.Middleware
 	if w.isRestart {
 		middlewares = append(middlewares, perturbUpdate)
@@ -89,6 +89,9 @@ func (w *worker) buildAttacks() (trainer.Middleware, error) {
 			Settings: w.genesis.Settings, Layout: availability.GetCodecLayout(w.genesis),
 			Victims: w.listObservedLabs(&adversary), Observer: w,
 			OnAct: func(round uint64) { w.reportAttack(index, round) },
+		}
+		if attack.NeedsRealModel(spec.Kind) {
+			spec.Directions = attack.NewBuiltinDirections(recipe)
 		}
 		middleware, err := attack.New(spec)
 		if err != nil {

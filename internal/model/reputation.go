@@ -1,0 +1,142 @@
+package model
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/weighted"
+)
+
+// Each update carries its lab's scores of the other labs' updates of the previous round (probe.go). This file turns them
+// into standings, in integers. journal/reputation.md has the measurements behind each constant.
+const (
+	// reputationRecovery is what a reputation regains per round.
+	reputationRecovery = 8
+	// maxCutoff is so far above any deficit that its factors are nearly full.
+	maxCutoff = 1 << 24
+
+	// An effect may fall short by a tolerance. It is maxTolerance while the typical lab has no effect, and the scores are
+	// mostly noise, and minTolerance once that has a whole unit.
+	minTolerance, maxTolerance = 64, 154
+	// Harm counts the shortfalls beyond it, each of at most one unit, so that two units reach certificate.MaxPaidHarm.
+	scorePerHarm = 2 * unitScore / (certificate.MaxPaidHarm + 1)
+)
+
+// Score is a lab's score of one kind, after the median over the labs that measured it. The zero value is absent. Any
+// other is 128 + k, and stands for k*|k|/unitScore times the typical magnitude of that round's scores.
+type Score uint8
+
+const (
+	zeroScore = 128
+	unitScore = 256
+)
+
+func (s Score) decode() int { return (int(s) - zeroScore) * max(int(s)-zeroScore, zeroScore-int(s)) }
+
+// scoreTable holds the scores of one kind, by participant.
+type scoreTable []Score
+
+// combineScores returns each member's median score of one kind. Faulty labs alone cannot lower it, however few others
+// have measured: it is absent unless over a third of the weight has given it or a lower one.
+func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreTable {
+	scores := make(scoreTable, len(j.Roster))
+	var voters []int
+	for index, trailer := range j.trailers {
+		if !j.IgnoresScores && slices.ContainsFunc(trailer.Scores, func(score byte) bool { return score != 0 }) {
+			voters = append(voters, index)
+		}
+	}
+	for participant := range scores {
+		var histogram [256]uint32
+		var totalWeight int
+		for _, index := range voters {
+			if score := j.trailers[index].GetScore(participant, kind); score != 0 && int(j.pieces[index].Participant) != participant {
+				histogram[score] += uint32(j.weights[index])
+				totalWeight += j.weights[index]
+			}
+		}
+		if totalWeight > j.faultyWeight && j.Roster[participant] > 0 {
+			median, _ := findBucket(&histogram, uint32(max(totalWeight/2, j.faultyWeight)))
+			scores[participant] = Score(median)
+		}
+	}
+	return scores
+}
+
+// sortPresent returns the decoded scores that are present, and the weight of their labs.
+func (t scoreTable) sortPresent(roster Roster) (_ weighted.Values[int], totalWeight int) {
+	var values, weights []int
+	for participant, score := range t {
+		if score != 0 {
+			values, weights = append(values, score.decode()), append(weights, roster[participant])
+		}
+	}
+	return weighted.Sort(values, weights), weighted.Sum(weights)
+}
+
+// computeFactors returns a factor for each lab's reputation, in units of 1/FullReputation. They are all full while the
+// weighted mean score reaches a target that two thirds of the weight reach, so a minority with other data keeps its
+// share. Otherwise they fall with each lab's deficit, just enough for the mean to reach the target.
+func (t scoreTable) computeFactors(roster Roster) []int {
+	var target int
+	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
+		faultyWeight := roster.getMaxFaultyWeight()
+		target = min(2*sorted.Select(totalWeight/2)/3, sorted.Select(max(min(faultyWeight, totalWeight-1-faultyWeight), 0)))
+	}
+	factors := make([]int, len(t))
+	// A lab whose deficit reaches cutoff has the factor 0.
+	missesTarget := func(cutoff int) bool {
+		var excess int64
+		for participant, score := range t {
+			factors[participant] = certificate.FullReputation
+			if score != 0 {
+				deficit := min(max(target-score.decode(), 0), cutoff)
+				factors[participant] -= certificate.FullReputation * deficit / cutoff
+				excess += int64(roster[participant]*factors[participant]) * int64(score.decode()-target)
+			}
+		}
+		return excess < 0
+	}
+	missesTarget(sort.Search(maxCutoff, func(index int) bool { return missesTarget(index + 1) }))
+	return factors
+}
+
+// updateStandings sets j.scores, and j.standings to those that follow previous.
+func (j *stripeJob) updateStandings(previous certificate.Standings) {
+	effects, agreements := j.combineScores(codec.Effect), j.combineScores(codec.Agreement)
+	j.scores = [...]scoreTable{codec.Effect: effects, codec.Agreement: agreements}
+	factors, harms := effects.computeFactors(j.Roster), computeHarms(effects, agreements, j.Roster)
+	for participant := range j.Roster {
+		standing := previous.Get(genesis.Participant(participant))
+		reputation := min(int(standing.Reputation)+reputationRecovery, certificate.FullReputation) * factors[participant] / certificate.FullReputation
+		// A reputation of 0 for all accepted updates would leave no mean.
+		standing.Reputation = uint8(max(reputation, 1))
+		standing.Harm = uint8(min(max(int(standing.Harm)+harms[participant], 0), math.MaxUint8))
+		j.standings = append(j.standings, standing)
+	}
+}
+
+// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
+// update like the typical one should have the typical effect, and an unlike one at least none.
+func computeHarms(effects, agreements scoreTable, roster Roster) []int {
+	var median int
+	if sorted, totalWeight := effects.sortPresent(roster); totalWeight > 0 {
+		median = sorted.Select(totalWeight / 2)
+	}
+	harms, tolerance := make([]int, len(roster)), maxTolerance-scaleByScore(maxTolerance-minTolerance, median)
+	for participant, effect := range effects {
+		var shortfall int
+		if agreement := agreements[participant]; effect != 0 && agreement != 0 {
+			shortfall = min(median, scaleByScore(median, agreement.decode())) - effect.decode()
+		}
+		harms[participant] = min(max(shortfall-tolerance, -unitScore), unitScore) / scorePerHarm
+	}
+	return harms
+}
+
+// scaleByScore multiplies value by a decoded score that is clamped to the range from 0 to one unit.
+func scaleByScore(value, score int) int { return value * min(max(score, 0), unitScore) / unitScore }

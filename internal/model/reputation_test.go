@@ -1,0 +1,150 @@
+package model
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+)
+
+// scoredNetwork aggregates rounds of equal labs.
+type scoredNetwork struct {
+	rules     Rules
+	standings certificate.Standings
+	results   [][]byte
+}
+
+func newScoredNetwork(labCount, parameterCount, stripeCount int) *scoredNetwork {
+	return &scoredNetwork{rules: newEqualRules(codec.NewVectorLayout(parameterCount, stripeCount), labCount)}
+}
+
+// runRound takes vectors by participant. getScores returns those of one lab.
+func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []byte) *Sketches {
+	updates := make([][][]byte, len(vectors))
+	for lab, vector := range vectors {
+		encoder := codec.NewEncoder(n.rules.Layout)
+		encoder.Scores = getScores(lab)
+		must(0, encoder.EncodeRange(0, vector))
+		updates[lab] = must(encoder.Finish())
+	}
+	n.results = aggregateWithStandings(n.rules, updates, n.standings)
+	aggregate := bytes.NewReader(slices.Concat(n.results...))
+	n.standings = must(n.rules.ReadStandings(aggregate)).Value
+	return must(n.rules.ReadSketches(aggregate))
+}
+
+// buildScores gives the last lastCount of labCount labs the effect and the agreement in last, and the others those in others.
+func buildScores(labCount, lastCount int, others, last [2]float64) []byte {
+	encode := func(ratios [2]float64) []byte {
+		return []byte{byte(encodeScore(ratios[0])), byte(encodeScore(ratios[1]))}
+	}
+	return slices.Concat(slices.Repeat(encode(others), labCount-lastCount), slices.Repeat(encode(last), lastCount))
+}
+
+func TestStandingsFollowTheScores(t *testing.T) {
+	typical, flipped, otherData, worst := [2]float64{1, 1}, [2]float64{-1, -1}, [2]float64{0, -1}, [2]float64{-60, 60}
+	for name, test := range map[string]struct {
+		// The last lastCount labs get the scores last from the first scorerCount labs, and give framing to the others.
+		labCount, lastCount, scorerCount int
+		last                             [2]float64
+		isFraming                        bool
+		hasWeight, isPaid                bool
+	}{
+		"a third flips its signs":           {10, 3, 7, flipped, true, false, false},
+		"a third ascends and omits scores":  {10, 3, 7, [2]float64{-0.5, 1}, false, false, false},
+		"one lab of 100 flips its signs":    {100, 1, 99, flipped, true, true, false},
+		"a third has other data":            {10, 3, 7, otherData, false, true, true},
+		"one lab takes few steps":           {10, 1, 9, [2]float64{0.1, 0.1}, false, true, true},
+		"half of the labs score":            {10, 3, 5, flipped, false, false, false},
+		"a third alone cannot lower scores": {10, 3, 3, worst, false, true, true},
+		"nor can it with few other scorers": {10, 3, 1, typical, true, true, true},
+	} {
+		n, honestCount := newScoredNetwork(test.labCount, 640, 2), test.labCount-test.lastCount
+		vectors := slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 640, 1e-3)}, test.labCount)
+		for range 4 {
+			n.runRound(vectors, func(lab int) []byte {
+				if lab < test.scorerCount {
+					return buildScores(test.labCount, test.lastCount, typical, test.last)
+				} else if lab >= honestCount && test.isFraming {
+					return buildScores(test.labCount, test.lastCount, worst, typical)
+				}
+				return nil
+			})
+		}
+		last := n.standings.Get(genesis.Participant(test.labCount - 1))
+		if hasWeight := last.Reputation == certificate.FullReputation; hasWeight != test.hasWeight || last.IsPaid() != test.isPaid || !hasWeight && last.Reputation > certificate.FullReputation/3 {
+			t.Errorf("%s: the last lab has the standing %+v", name, last)
+		}
+		if list := n.standings.List(); len(list) > 0 && int(list[0].Participant) < honestCount {
+			t.Errorf("%s: an honest lab has the standing %+v", name, list[0])
+		}
+		for range certificate.FullReputation/reputationRecovery + 1 {
+			n.runRound(vectors, func(int) []byte { return nil })
+		}
+		if n.standings != "" {
+			t.Errorf("%s: the standings %+v have not recovered", name, n.standings.List())
+		}
+	}
+}
+
+func TestScoresOfARoundReweightItsOwnStep(t *testing.T) {
+	n, vectors := newScoredNetwork(4, weightedParameterCount, 3), generateLabVectors(1e-3, 1e-3, 1e-3, 1e-3)
+	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, [2]float64{1, 1}, [2]float64{-60, 0}) })
+	state := newVectorState(make([]float32, weightedParameterCount))
+	must(0, state.Apply(n.results, newPlainStep(4)))
+	for lab, expected := range []float64{1.0 / 3, 1.0 / 3, 1.0 / 3, 0} {
+		if share := -computeProjection(state.GetWeights(), vectors[lab]); math.Abs(share-expected) > 0.03 {
+			t.Errorf("lab %d has the share %.3f in the step, expected %.3f", lab, share, expected)
+		}
+	}
+}
+
+// The model is larger than a sample, and each update is a multiple of the gradient plus noise.
+func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
+	const parameterCount = 600_000
+	random, n := rand.New(rand.NewPCG(3, 4)), newScoredNetwork(7, parameterCount, 5)
+	runRound := func(gradient []float32, factors ...float32) *Sketches {
+		var vectors [][]float32
+		for _, factor := range factors {
+			vector := generateValues(random, parameterCount, 1e-3)
+			for index, value := range gradient {
+				vector[index] += factor * value
+			}
+			vectors = append(vectors, vector)
+		}
+		return n.runRound(vectors, func(int) []byte { return nil })
+	}
+	// Lab 5 opposes the gradient in both rounds, as with other data, and lab 6 only in the second.
+	gradient := generateValues(random, parameterCount, 4e-4)
+	previous := runRound(gradient, 1, 1, 1, 1, 1, -1, 1)
+	current := runRound(gradient, 1, 1, 1, 1, 0.5, -1, -1)
+	if slices.Equal(previous.blocks, current.blocks) {
+		t.Error("two rounds have the same sample")
+	}
+	scorer := NewScorer(current, previous)
+	var sampled []float32
+	for _, span := range scorer.ListSpans() {
+		sampled = append(sampled, gradient[span.Start:span.End]...)
+	}
+	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
+	for lab, expected := range map[int][2]float64{1: {1, 1}, 4: {0.5, 0.5}, 5: {0, -1}, 6: {-1, -1}} {
+		for kind := range expected {
+			if actual := *Score(scores[codec.ScoreKindCount*lab+kind]).toRatio(); math.Abs(actual-expected[kind]) > 0.15 {
+				t.Errorf("score %d of lab %d is %.2f, expected %.1f", kind, lab, actual, expected[kind])
+			}
+		}
+	}
+	if scores[0] != 0 {
+		t.Errorf("the lab has given itself the score %d", scores[0])
+	}
+	for _, invalid := range [][]float32{sampled[1:], append(slices.Clone(sampled[1:]), float32(math.NaN()))} {
+		if _, err := scorer.ComputeScores(0, Probe{sampled, invalid}); err == nil {
+			t.Error("expected an error for a short or non-finite probe")
+		}
+	}
+}

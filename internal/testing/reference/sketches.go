@@ -1,0 +1,54 @@
+package reference
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+func divideUp(numerator, denominator int) int { return (numerator + denominator - 1) / denominator }
+
+// getSketchShape returns the number of a stripe's sampled groups, and of the blocks of one sketch.
+func (m *Model) getSketchShape(round Round, stripeBlockCount int) (groupCount, blockCount int) {
+	groupCount = min(divideUp(stripeBlockCount, 8), divideUp(512, round.StripeCount))
+	updateBlocks := max(max(len(m.blocks)/16, min(len(m.blocks), 8192))/len(round.Weights), 64)
+	return groupCount, min(divideUp(updateBlocks, round.StripeCount), 8*groupCount)
+}
+
+// encodeSketches returns the end of a result. scales holds the clipped scale of each trained block of the stripe, by update.
+func (m *Model) encodeSketches(round Round, stripe int, scales [][]int64) []byte {
+	var trailers []byte
+	for participant := range round.Weights {
+		if update := slices.IndexFunc(round.Updates, func(update Update) bool { return update.Participant == participant }); update >= 0 {
+			trailers = append(trailers, round.getTrailer(update, stripe)...)
+		}
+	}
+	seed := sha256.Sum256(append(trailers, byte(stripe)))
+	sampleSize, blockCount := m.getSketchShape(round, len(scales))
+	sketches := make([]byte, len(round.Weights)*blockCount*33)
+	for update, accepted := range round.Updates {
+		sums := make([][64]int64, blockCount)
+		for position := range sampleSize {
+			random := sha256.Sum256(binary.LittleEndian.AppendUint32(seed[:], uint32(position)))
+			start, end := position*divideUp(len(scales), 8)/sampleSize, (position+1)*divideUp(len(scales), 8)/sampleSize
+			group := start + int(binary.LittleEndian.Uint64(random[:])%uint64(end-start))
+			for lane := range 8 {
+				if index := 8*group + lane; index < len(scales) && scales[index] != nil {
+					_, levels, _ := decodeBlock(round, accepted.Pieces[stripe], index)
+					for value, level := range levels {
+						sums[(8*position+lane)%blockCount][value] += []int64{1, -1}[random[8]>>lane&1] * scales[index][update] * level
+					}
+				}
+			}
+		}
+		for index, block := range sums {
+			shift := max(bits.Len64(uint64(max(slices.Max(block[:]), -slices.Min(block[:]))))-24, 0)
+			for value := range block {
+				block[value] >>= shift
+			}
+			encodeMeans(sketches[(accepted.Participant*blockCount+index)*33:], block, int64(shift), int64(divideUp(8*sampleSize, blockCount)))
+		}
+	}
+	return append(seed[:], sketches...)
+}

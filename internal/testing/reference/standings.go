@@ -1,0 +1,100 @@
+package reference
+
+import (
+	"slices"
+	"sort"
+)
+
+// Standing is one member's.
+type Standing struct{ Reputation, Harm int64 }
+
+// GetStanding returns a member's standing after the last round.
+func (m *Model) GetStanding(participant int) Standing {
+	if participant < len(m.standings) {
+		return m.standings[participant]
+	}
+	return Standing{Reputation: 255}
+}
+
+// getTrailer returns the bytes of an update's piece from its scores on.
+func (r Round) getTrailer(update, stripe int) []byte {
+	piece := r.Updates[update].Pieces[stripe]
+	return piece[len(piece)-8-2*len(r.Weights):]
+}
+
+// repeatByWeight returns values in ascending order, with each repeated as often as its weight says.
+func repeatByWeight(values map[int]int64, weights []int) (sorted []int64) {
+	for participant, value := range values {
+		sorted = append(sorted, slices.Repeat([]int64{value}, weights[participant])...)
+	}
+	slices.Sort(sorted)
+	return sorted
+}
+
+// combineScores returns the byte of each member that has a combined score of one kind.
+func (r Round) combineScores(stripe, kind int) map[int]int64 {
+	combined := map[int]int64{}
+	if !r.Settings.Audit.BehaviorChecks {
+		return nil
+	}
+	for participant, weight := range r.Weights {
+		var scoreWeights [256]int64
+		var totalWeight int64
+		for update := range r.Updates {
+			if score := r.getTrailer(update, stripe)[2*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
+				scoreWeights[score] += r.getWeight(update)
+				totalWeight += r.getWeight(update)
+			}
+		}
+		for score, reached := 1, int64(0); score < 256 && weight > 0; score++ {
+			if reached += scoreWeights[score]; reached > max(totalWeight/2, r.getFaultyWeight()) {
+				combined[participant] = int64(score)
+				break
+			}
+		}
+	}
+	return combined
+}
+
+func decodeScores(scores map[int]int64) map[int]int64 {
+	values := map[int]int64{}
+	for participant, score := range scores {
+		values[participant] = (score - 128) * max(score-128, 128-score)
+	}
+	return values
+}
+
+// computeStandings returns the standings that one stripe gives, and the last four bytes of each member's record.
+func (m *Model) computeStandings(round Round, stripe int) (standings []Standing, records [][]byte) {
+	effectBytes, agreementBytes := round.combineScores(stripe, 0), round.combineScores(stripe, 1)
+	effects, agreements := decodeScores(effectBytes), decodeScores(agreementBytes)
+	var median, target int64
+	if sorted, faultyWeight := repeatByWeight(effects, round.Weights), int(round.getFaultyWeight()); len(sorted) > 0 {
+		median = sorted[len(sorted)/2]
+		target = min(2*median/3, sorted[max(min(faultyWeight, len(sorted)-1-faultyWeight), 0)])
+	}
+	computeFactor := func(effect, cutoff int64) int64 { return 255 - 255*min(max(target-effect, 0), cutoff)/cutoff }
+	cutoff := int64(sort.Search(1<<24, func(index int) bool {
+		var sum int64
+		for participant, effect := range effects {
+			sum += int64(round.Weights[participant]) * computeFactor(effect, int64(index+1)) * (effect - target)
+		}
+		return sum < 0
+	}))
+	for participant := range round.Weights {
+		standing := m.GetStanding(participant)
+		effect, hasEffect := effects[participant]
+		var shortfall int64
+		if agreement, hasAgreement := agreements[participant]; hasEffect && hasAgreement {
+			shortfall = min(median, median*min(max(agreement, 0), 256)/256) - effect
+		}
+		tolerance := 154 - 90*min(max(median, 0), 256)/256
+		standing.Harm = min(max(standing.Harm+min(max(shortfall-tolerance, -256), 256)/4, 0), 255)
+		if standing.Reputation = min(standing.Reputation+8, 255); hasEffect {
+			standing.Reputation = max(standing.Reputation*computeFactor(effect, cutoff)/255, 1)
+		}
+		standings = append(standings, standing)
+		records = append(records, []byte{byte(standing.Reputation), byte(standing.Harm), byte(effectBytes[participant]), byte(agreementBytes[participant])})
+	}
+	return standings, records
+}
