@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A deferred round counted as having its update, also during `close()`.
 - **Fix:** Deferred steps count as steps of the next round. If the timeout expires before that round, `close()` publishes them in the present one.
 - **Limit:** If the timeout expires between the deadline and the next model's arrival, [the update is late](bug-close-drops-late-deferred-steps.md).
-- **Tests:** `test_close_publishes_deferred_steps_at_timeout` and `test_close_publishes_deferred_steps_after_load` in `python/tests/test_short_updates.py`.
+- **Tests:** `test_close` in `python/tests/test_schedule.py`.

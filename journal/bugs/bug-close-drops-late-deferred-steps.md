@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A snapshot counted as published, also if the node refused it.
 - **Fix:** Deferred steps stay deferred if the certified decision is `missing`, and `close()` publishes them if the next model arrives within the timeout that follows the upload. Otherwise it warns, with the number of unpublished steps. With `close_timeout=4` the next round now accepts them.
 - **Cost:** `close()` can wait for its timeout once more.
-- **Tests:** `test_close_publishes_late_deferred_steps_in_next_round` and `test_close_reports_deferred_steps_that_are_late` in `python/tests/test_upload_margin.py`.
+- **Tests:** `test_close` in `python/tests/test_schedule.py`.

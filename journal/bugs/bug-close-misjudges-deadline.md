@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Every limit counts from the later of that call and the last snapshot.
 
-**Test.** `test_close_measures_deadline_from_its_own_update` in `python/tests/test_end_states.py`.
+**Test.** `test_close` in `python/tests/test_schedule.py`.

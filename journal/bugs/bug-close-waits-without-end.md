@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** It waits for two periods plus 300 s, and then leaves with a warning. Cost: in a longer stall the module gets the previous certified model.
 `close_timeout=math.inf` still waits.
 
-**Test.** `test_close_after_published_update_ends_without_node` in `python/tests/test_end_states.py`.
+**Test.** `test_close` in `python/tests/test_schedule.py`.

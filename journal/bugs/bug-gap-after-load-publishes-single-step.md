@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The first step after a load counts as at most as long as the last step that followed no load, unless [the gap repeats](bug-repeated-gap-misses-rounds.md).
 - **Rejected:** Ignoring every single long step. A loop that evaluates every few steps would then run past the deadline, and lose its round.
 - **Limits:** A long gap later in a round still ends its training if another would not fit. Steps that suddenly take over half a period can miss one round.
-- **Test:** `test_long_gap_after_each_load_does_not_end_training` in `python/tests/test_upload_margin.py`.
+- **Test:** `test_gap_after_each_load_does_not_end_training` in `python/tests/test_schedule.py`.

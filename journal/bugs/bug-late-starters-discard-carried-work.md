@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A first update needs `steps_per_round` steps, or an eighth of a period after its first step. Otherwise the lab skips the round, and its steps go into the next update, as after a trainer's restart. The same holds after an overwrite restores the certified weights. In the original case the model now does not move, and the carried work stays.
 - **Cost:** A late starter is `missing`, without credit, in its first round, which then lasts until its deadline. So was a lab with steps of 13 s at a period of 20 s.
 - **Limits:** Carried work is still clipped to the size of the others' updates: to 19% when the new labs started with the round, and to 8% when they had little more than a third of a period. The minimum time allows a shorter update. `close()` still publishes any number of steps, and so can a running trainer that enters a round late, as after an outage.
-- **Tests:** `test_late_starters_publish_all_steps_in_next_round`, `test_close_publishes_deferred_steps_on_moved_model` and `test_first_step_after_late_overwrite_is_not_published` in `python/tests/test_short_updates.py`.
+- **Tests:** `test_late_starters_publish_all_steps_in_next_round` and `test_deferred_steps_are_published_on_moved_model` in `python/tests/test_short_updates.py`, and `test_steps_after_late_fault_are_deferred` in `python/tests/test_schedule.py`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A regression from [publishing clipped carried work again](bug-carried-work-clipped.md). The remainder included each round's newly clipped work, and had no bound on its norm.
 - **Fix:** There is a remainder only if at most a third of the weight was accepted in the last unmoved round. It lasts for at most 4 updates, and has at most one clip norm for each of them that is left.
 - **Cost:** Most of the work of many unmoved rounds is dropped again.
-- **Test:** `test_remainder_of_regularly_clipped_lab_is_bounded` in `python/tests/test_clipped_work.py`.
+- **Test:** None, because the client no longer [keeps a remainder](../client-schedule.md).

@@ -14,4 +14,4 @@ Status: fixed
   | 4 | 2.555, 2.617 | 2.643, 2.624 | 2.583, 2.629 |
   | 16 | 2.454, 2.415 | 2.514, 2.479 | 2.529, 2.506 |
 
-- **Test:** `test_clipped_carried_work_is_published_again` in `python/tests/test_clipped_work.py`.
+- **Test:** None, because the client no longer [keeps a remainder](../client-schedule.md).

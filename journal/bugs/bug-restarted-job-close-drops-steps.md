@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The short default timeout, which is for an update that the node holds, also applied to steps that wait for the next round.
 - **Fix:** By default, `close()` waits for the next round whenever it has steps for it.
 - **Cost:** Such a job holds its GPUs for the rest of the round, unless `close_timeout` is set.
-- **Test:** `test_close_of_restarted_trainer_waits_to_publish_its_steps` in `python/tests/test_lifecycle.py`.
+- **Test:** `test_close` in `python/tests/test_schedule.py`.

@@ -12,5 +12,5 @@ weights, and loads the certified ones with the flag set.
 **Fix.** The client calls the module's own method for that before the first load, before each step, in `close()`, and before a callback restores the certified weights.
 Of the models in Transformers, only RWKV has it.
 
-**Test.** `test_own_evaluation_before_close_leaves_certified_function`, `test_evaluation_after_close_leaves_certified_function` and
+**Test.** `test_own_evaluation_before_close_leaves_certified_function` and
 `test_own_evaluation_changes_neither_update_nor_weights` in `python/tests/test_evaluation.py`.

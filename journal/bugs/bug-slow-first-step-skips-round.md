@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The first step's duration was the estimate for the second, and a deferral was final.
 - **Fix:** Until the publish time, training continues and each step decides the deferral again.
 - **Limit:** If the second step also ends after the publish time, the round is still skipped, and the steps are kept.
-- **Test:** `test_slow_first_step_does_not_defer_update` in `python/tests/test_short_updates.py`.
+- **Test:** `test_compilation_in_first_step_neither_counts_nor_defers` in `python/tests/test_schedule.py`.

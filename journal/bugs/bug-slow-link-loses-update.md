@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Three rules against short updates shortened the time left for the upload: a bound on the margin, a bound on the estimate, and a minimum training time that could use the margin.
 - **Fix:** Both bounds are reverted, and a first update is published or deferred by the publish time. Its minimum training time is an eighth of the period instead of a third, so that fewer are deferred.
 - **Cost:** [A slow link](bug-slow-link-publishes-single-steps.md) and [a stalled upload](bug-stalled-timely-upload-empties-next-round.md) again caused updates of one step, and [a start in the margin](bug-start-in-upload-margin-skips-round.md) skipped the round, until their own fixes. Other labs can be clipped to a shorter first update.
-- **Tests:** `test_publish_time_allows_twice_the_last_upload` and `test_first_step_in_upload_margin_is_deferred` in `python/tests/test_short_updates.py`. A deferred update now trains into the margin, and `test_late_update_from_upload_margin_keeps_its_steps` covers its late upload.
+- **Tests:** `test_upload_estimate` and `test_publish_times_and_step_counts` in `python/tests/test_schedule.py`.

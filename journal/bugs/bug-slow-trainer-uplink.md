@@ -12,5 +12,4 @@ Status: fixed
 upload left the next update one step. The first estimate is ten times the download, up to a quarter of the period. Cost: the first update of each trainer process is
 earlier, by up to half a period. A link that becomes much slower during a run can cost two rounds.
 
-**Test.** `test_late_upload_gives_its_duration`, `test_one_late_upload_after_timely_one_at_most_doubles_estimate` and `test_first_upload_is_assumed_slower_than_download`
-in `python/tests/test_connection_faults.py`.
+**Test.** `test_late_upload_gives_its_duration` in `python/tests/test_connection_faults.py`, and `test_upload_estimate` in `python/tests/test_schedule.py`.

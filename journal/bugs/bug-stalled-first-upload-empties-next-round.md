@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** Without overlap, a late first upload also counts as a stall. With overlap the next update has the steps that ran during the upload.
 - **Failed attempt:** A limit of a quarter of the period on that estimate still gave 1 step, because the stall takes a part of the next round.
 - **Cost:** Without overlap, a link whose upload is much slower than the [first estimate](bug-slow-trainer-uplink.md) can lose two rounds instead of one.
-- **Test:** `test_late_first_upload_without_overlap_at_most_doubles_estimate` in `python/tests/test_connection_faults.py`.
+- **Test:** `test_upload_estimate` and `test_publish_times_and_step_counts` in `python/tests/test_schedule.py`.

@@ -8,4 +8,4 @@ Status: fixed
 - **Tried:** Bounding the estimate after one long upload gave the next update its 50 steps. It was reverted, because it [lost updates on a slow link](bug-slow-link-loses-update.md), which is worse than a short update.
 - **Fix:** One time served both as the safe and as the last time to publish, so every estimate risked either a late or an empty update. Now the snapshot is due by the larger of the link's estimate and the last upload's duration. An update with less than an eighth of a period of training continues for as long as the smaller one allows. In the original case every update has 50 steps.
 - **Limit:** The update after the stall has only the steps that fit into an eighth of a period: 27 on overloaded cores.
-- **Tests:** `test_only_repeated_long_upload_sets_estimate` in `python/tests/test_short_updates.py`, and `test_updates_after_long_uploads_have_all_steps` in `python/tests/test_upload_margin.py`.
+- **Tests:** `test_upload_estimate` and `test_publish_times_and_step_counts` in `python/tests/test_schedule.py`.

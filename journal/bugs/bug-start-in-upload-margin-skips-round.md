@@ -8,4 +8,4 @@ Status: fixed
 - **Tried:** Training into the margin. It was reverted, because it lost the first update on a slow link.
 - **Fix:** An update that would be deferred trains into the margin, and is published once it has its minimum training time. If the certified decision is `missing`, its steps go into the next update. A trainer that started 22 s into a round of 40 s was `missing`, and is now accepted.
 - **Cost:** On a slow link, the late upload takes a part of the next round.
-- **Tests:** `test_accepted_update_from_upload_margin_is_not_repeated` and `test_late_update_from_upload_margin_keeps_its_steps` in `python/tests/test_upload_margin.py`.
+- **Tests:** `test_publish_times_and_step_counts` in `python/tests/test_schedule.py`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The Lab closes before that epoch.
 
-**Test.** `test_stochastic_weight_averaging_with_batch_norm_publishes_last_steps` in `python/tests/test_frameworks.py`.
+**Test.** Weight averaging is now refused at the start: `test_options_that_replace_final_weights_are_refused` in `python/tests/test_frameworks.py`.

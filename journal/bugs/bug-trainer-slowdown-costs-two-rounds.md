@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** The first late upload moves the publish time, and a short update [trains into the margin](bug-stalled-timely-upload-empties-next-round.md). The original case loses one round, with and without overlap.
 - **Cost:** After one late stall, the next update can have as little as an eighth of a period of training.
 - **Related:** A late upload that [takes much of the next round](bug-late-upload-delays-next-upload.md) was a separate bug.
-- **Test:** `test_publish_time_allows_for_one_late_upload` in `python/tests/test_upload_margin.py`.
+- **Test:** `test_upload_estimate` and `test_publish_times_and_step_counts` in `python/tests/test_schedule.py`.

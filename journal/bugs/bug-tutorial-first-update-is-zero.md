@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A first update has a [minimum training time](bug-late-starters-discard-carried-work.md), and a snapshot whose parameters equal the base is never published. In the original case no step is dropped, the state is kept, and the next round accepts the update.
 - **Cost:** The lab is `missing` in the round of its start.
 - **Not changed:** Growth from an empty optimizer state still counts after a refusal. A loss spike in the first round has no other baseline.
-- **Test:** `test_single_step_is_published_unless_update_is_zero` in `python/tests/test_short_updates.py`.
+- **Test:** `test_update_without_change_is_not_published` in `python/tests/test_schedule.py`.

@@ -105,6 +105,7 @@ def test_labs_stay_disjoint_through_removal_and_restart(start_network: StartNetw
             try:
                 job.run_steps(5)
             except jinhollow.LabRemovedError:
+                del items_by_round[lab.round]  # It has loaded the last model, but has no share of that round.
                 break
             if index == 3:
                 lab.close()

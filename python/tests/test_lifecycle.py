@@ -43,6 +43,11 @@ def propose_change(binary: Path, nodes: list[Node], *flags: str) -> None:
         subprocess.run(command, env=node.get_environment(), check=True, stdout=subprocess.DEVNULL)
 
 
+def test_result_of_evaluate_that_is_no_number_is_named(start_network: StartNetwork) -> None:
+    with pytest.raises(TypeError, match=r"evaluate returned \{'text': 'a sample'\}, expected a number"):
+        Job().open_lab(start_network(INITIAL)[0].create_client(), evaluate=lambda *_: {"text": "a sample"})
+
+
 def test_close_publishes_steps_of_short_job(start_network: StartNetwork) -> None:
     def train_lab(client: jinhollow.Client, seed: int) -> nn.Module:
         job = Job(seed)

@@ -148,3 +148,22 @@ def test_call_on_leader_outlasts_timeout_of_job(tmp_path: Path) -> None:
 )
 def test_interfaces_follow_nccl_setting(setting: str, expected: str) -> None:
     assert select_nccl_interfaces(["lo", "docker0", "eth1", "eth10", "ib0"], setting) == expected.split()
+
+
+def fail_in_sharded_forward_pass_on_rank_one() -> str:
+    distributed.init_process_group("gloo", timeout=datetime.timedelta(seconds=10))
+    jinhollow.lab._EVALUATION_ERROR_SECONDS = 1
+    model, mesh = copy.deepcopy(INITIAL), distributed.init_device_mesh("cpu", (2,))
+    for module in (model[0], model[2], model):
+        fsdp.fully_shard(module, mesh=mesh)
+    model[0].register_forward_hook(fail_on_rank_one)
+    with pytest.raises((MemoryError, RuntimeError)) as raised:
+        jinhollow.Lab(model, torch.optim.Adam(model.parameters()), evaluate=lambda model, _: evaluate_model(model))
+    return repr(raised.value)
+
+
+def test_error_in_sharded_evaluation_on_one_rank_is_raised(start_network: StartNetwork, tmp_path: Path) -> None:
+    with start_ranks(
+        start_network(INITIAL)[0], tmp_path, 2, fail_in_sharded_forward_pass_on_rank_one
+    ) as wait_for_ranks:
+        assert wait_for_ranks()[1] == "MemoryError('injected')"

@@ -128,3 +128,26 @@ def test_complete_update_is_accepted_beside_jobs_of_one_step(start_network: Star
         return lab
 
     assert run_labs(start_network(INITIAL), train_lab)[0].results[0].accepted
+
+
+def test_carried_work_counts_as_much_as_the_update_of_another_lab(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=4), Job()
+    clients = [RecordingClient(node) for node in nodes]
+    lab = job.open_lab(clients[0], steps_per_round=10)
+    while sum(result.accepted for result in lab.results) < 4:
+        job.run_steps(1)
+
+    def train_lab(_: jinhollow.Client, index: int) -> None:
+        own_job = Job(index) if index else job
+        own_lab = own_job.open_lab(clients[index], steps_per_round=10) if index else lab
+        while not any(result.model_moved for result in own_lab.results):
+            own_job.run_steps(1)
+        own_lab.abort()
+
+    run_labs(nodes, train_lab)
+    moved_round = next(result.round for result in lab.results if result.model_moved)
+    carried_norm, *other_norms = (
+        entry["clip_factor"] * float(clients[entry["participant"]].updates[moved_round].norm())
+        for entry in clients[0].get_contributions(moved_round)
+    )
+    assert lab.results[-1].accepted and 0.8 * min(other_norms) < carried_norm < 2 * max(other_norms)

@@ -8,7 +8,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from jinhollow.errors import RunEndedError
-from jinhollow.lab import Lab
+from jinhollow.lab import Lab, _State
 from jinhollow.reporter import logger
 from jinhollow.scheduler import RoundScheduler
 
@@ -19,6 +19,11 @@ class CallbackLab(Lab):
     has_run_ended = False
     is_step_order_known = True
     """If false, end_batch synchronizes instead of the last optimizer's step, which may precede a backward pass."""
+
+    @property
+    def is_terminated(self) -> bool:
+        """Whether SIGTERM to any rank has closed the Lab."""
+        return self._state == _State.TERMINATED
 
     def end_batch(self) -> None:
         """Synchronize unless the last optimizer's step has."""

@@ -1,5 +1,6 @@
 """A callback for lightning.Trainer."""
 
+import signal
 from typing import Any, cast
 
 import torch
@@ -9,7 +10,17 @@ from lightning.pytorch.callbacks import StochasticWeightAveraging, WeightAveragi
 from jinhollow.callback import BaseCallback
 from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import UnsupportedError
+from jinhollow.termination import watcher
 from jinhollow.waiter import fetch_round
+
+
+def _remove_signal_broadcast(trainer: Trainer) -> None:
+    """Remove Lightning's own part of its SIGTERM handler, which keeps calling the program's.
+
+    With several ranks that part starts a collective operation wherever the signal arrives, and the job deadlocks.
+    """
+    handlers = getattr(signal.getsignal(signal.SIGTERM), "signal_handlers", [])
+    handlers[:] = [handler for handler in handlers if handler != trainer._signal_connector._sigterm_notifier_fn]
 
 
 class LabCallback(BaseCallback, Callback):
@@ -42,6 +53,8 @@ class LabCallback(BaseCallback, Callback):
                 logger.log_metrics(metrics, trainer.global_step)
 
         schedulers = [config.scheduler for config in trainer.lr_scheduler_configs]
+        if trainer.world_size > 1:
+            _remove_signal_broadcast(trainer)
         self._open_lab(pl_module, trainer.optimizers, schedulers, log_metrics)
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1
@@ -56,6 +69,7 @@ class LabCallback(BaseCallback, Callback):
     def on_train_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
         assert self.lab
         self.lab.end_batch()
+        trainer._signal_connector.received_sigterm |= self.lab.is_terminated
         if self.lab.has_run_ended:
             # Lightning ignores should_stop below these minima.
             trainer.should_stop, trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = True, 0, None
@@ -64,6 +78,7 @@ class LabCallback(BaseCallback, Callback):
         self._has_validated_certified_weights = True
 
     def on_validation_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
+        trainer._signal_connector.received_sigterm |= watcher.poll_signal()
         # Another callback may swap the weights for the duration of the batches, as weight averaging does.
         if self._has_validated_certified_weights:
             self._has_validated_certified_weights = bool(self.lab and self.lab.has_certified_weights)

@@ -1,0 +1,9 @@
+# Two labs trained the same shard after a roster change
+
+Status: fixed
+
+- **Found by:** a model-run trial of 0.4.0.
+- **How it showed:** After lab 1 left and lab 4 joined, labs 3 and 4 both had `Shard(3, 4)`.
+- **Cause:** The examples read the shard once.
+- **Fix:** `RoundDataset` [divides the data in each round](../client-data-and-schedule.md).
+- **Test:** `test_labs_stay_disjoint_through_removal_and_restart` in `python/tests/test_dataset.py`.
