@@ -41,7 +41,15 @@ def store_result(options: argparse.Namespace, job: tuple[str, int]) -> None:
     )
     settings = tomllib.loads("\n".join(options.set))
     result = run_jinhollow(
-        run, settings, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit, scoring=options.scoring, first_attack_round=options.first_attack_round, full_nodes=options.full_nodes,
+        run,
+        settings,
+        attack=attack,
+        attacker_share=options.attacker_share,
+        censor=options.censor,
+        audit=options.audit,
+        scoring=options.scoring,
+        first_attack_round=options.first_attack_round,
+        full_nodes=options.full_nodes,
     )
     get_result_path(options, attack, seed).write_text(json.dumps(vars(result)))
 

@@ -1,7 +1,10 @@
 """A Hugging Face directory that founds a run can be trained and exported, and Lab checks what it has loaded."""
 
+import ast
 import copy
 import json
+import re
+import shutil
 import subprocess
 from collections.abc import Callable
 from contextlib import nullcontext
@@ -23,10 +26,12 @@ from torch import nn
 
 import jinhollow
 from jinhollow import names, synchronizer
+from jinhollow.declarations import DeclaredTensors, Manifest
 from jinhollow.indexes import compress_indexes, compress_mask, read_elements
 from jinhollow.tensors import Tensors
 
 load_pretrained = transformers.AutoModelForCausalLM.from_pretrained
+TIES = {"lm_head.weight": "model.embed_tokens.weight"}
 
 
 def edit_weights(directory: Path, edit: Callable[[Tensors], Tensors]) -> Path:
@@ -46,6 +51,17 @@ def load_models(directory: Path, *, makes_copies_differ: bool) -> list[nn.Module
     return [load_pretrained(directory, tie_word_embeddings=index < 3 or not makes_copies_differ) for index in range(4)]
 
 
+def start_trainer(client: jinhollow.Client, seed: int, model: nn.Module) -> Trainer:
+    return Trainer(client, seed, model, compute_language_loss, ties=TIES if model.config.tie_word_embeddings else {})
+
+
+def read_advice(model: nn.Module, path: Path, argument: str) -> Any:
+    """Return the value of `argument` that the error of load_model recommends."""
+    with pytest.raises(jinhollow.ModelMismatchError) as raised:
+        jinhollow.load_model(model, path)
+    return ast.literal_eval(re.findall(rf"{argument}=([\[{{].*?[\]}}])", str(raised.value))[0])
+
+
 def start_with_recipe(start_network: StartNetwork, binary: Path, directory: Path, *flags: object) -> Node:
     return start_network(directory, recipe=subprocess.check_output([binary, "genesis", "recipe", directory, *flags]))[0]
 
@@ -60,7 +76,7 @@ def test_export_is_tied_model_of_labs(
     (directory / template_name).write_text("{{ tools }}")
     nodes = start_network(tmp_path / "copies.safetensors" if has_both_copies else directory)
     models = load_models(directory, makes_copies_differ=has_both_copies)
-    run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss).run_rounds(2))
+    run_labs(nodes, lambda client, seed: start_trainer(client, seed, models[seed]).run_rounds(2))
 
     assert ("lm_head.weight" in nodes[0].create_client().get_weights(2)) == has_both_copies
     output_directory = export_directory(binary, nodes[0], directory)
@@ -68,7 +84,7 @@ def test_export_is_tied_model_of_labs(
     assert exported.lm_head.weight is exported.model.embed_tokens.weight
     assert (output_directory / template_name).read_text() == "{{ tools }}"
     (tmp_path / "trained.safetensors").write_bytes(nodes[0].create_client().get_model(2))
-    jinhollow.load_model(loaded, tmp_path / "trained.safetensors")
+    jinhollow.load_model(loaded, tmp_path / "trained.safetensors", ties=TIES if has_both_copies else {})
     assert all(torch.equal(flatten_weights(model), flatten_weights(models[0])) for model in (exported, loaded))
 
 
@@ -90,7 +106,7 @@ def test_diverged_copies_keep_work_of_unmoved_round(
         start_network(tmp_path / "copies.safetensors"),
         load_models(tmp_path / "pretrained", makes_copies_differ=True),
     )
-    trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss))
+    trainers = run_labs(nodes, lambda client, seed: start_trainer(client, seed, models[seed]))
     approve_change(binary, nodes[:3], "roster", "propose", "--set=round_period=3s")
     wait_until_agreed(nodes)
     run_labs(nodes, lambda _, index: trainers[index].run_steps(STEP_COUNT))
@@ -186,18 +202,19 @@ def remove_prefix_and_add_head(tensors: Tensors) -> Tensors:
 
 
 @pytest.mark.parametrize(
-    ("model_type", "options", "edit"),
+    ("model_type", "options", "edit", "argument"),
     [
-        ("qwen3_next", {"num_experts": 2, "num_experts_per_tok": 1, "head_dim": 8}, add_prediction_tensor),
-        ("gpt2", {}, remove_prefix_and_add_head),
+        ("qwen3_next", {"num_experts": 2, "num_experts_per_tok": 1, "head_dim": 8}, add_prediction_tensor, "local"),
+        ("gpt2", {}, remove_prefix_and_add_head, "ties"),
     ],
 )
 def test_checkpoint_that_from_pretrained_takes_is_bound(
-    tmp_path: Path, model_type: str, options: dict[str, Any], edit: Callable[[Tensors], Tensors]
+    tmp_path: Path, model_type: str, options: dict[str, Any], edit: Callable[[Tensors], Tensors], argument: str
 ) -> None:
     saved, loaded = (create_language_model(model_type, **options) for _ in range(2))
     saved.save_pretrained(tmp_path)
-    jinhollow.load_model(loaded, edit_weights(tmp_path, edit))
+    path = edit_weights(tmp_path, edit)
+    jinhollow.load_model(loaded, path, **{argument: read_advice(loaded, path, argument)})
     assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
     with pytest.raises(jinhollow.ModelMismatchError, match="'unknown'"):
         jinhollow.load_model(loaded, edit_weights(tmp_path, lambda tensors: tensors | {"unknown": torch.ones(2)}))
@@ -249,11 +266,11 @@ def test_adapter_is_compared_as_it_was_loaded(
         create_language_model(pretraining_tp=2).save_pretrained(cache / "snapshots" / revision)
     (cache / "refs").mkdir()
 
-    def create_adapter(revision: str = committed, **changes: Any) -> peft.PeftModel:
+    def create_adapter(
+        revision: str = committed, source: Path | str = "example/base", **changes: Any
+    ) -> peft.PeftModel:
         options = {"target_modules": ["q_proj"], "init_lora_weights": "pissa", "layer_replication": [[0, 1], [0, 1]]}
-        return peft.get_peft_model(
-            load_pretrained("example/base", revision=revision), peft.LoraConfig(**options | changes)
-        )
+        return peft.get_peft_model(load_pretrained(source, revision=revision), peft.LoraConfig(**options | changes))
 
     create_adapter().save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
     config = json.loads((config_file := tmp_path / "adapter" / "adapter_config.json").read_text())
@@ -263,11 +280,13 @@ def test_adapter_is_compared_as_it_was_loaded(
         start_network, binary, tmp_path / "adapter", "--base-model", cache / "snapshots" / committed
     )
 
-    (cache / "refs" / "main").write_text(other)
-    open_lab(node, create_adapter())
     (cache / "refs" / "main").write_text(committed)
+    open_lab(node, create_adapter(source=cache / "snapshots" / committed))
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"model\.safetensors has SHA-256"):
+        open_lab(node, create_adapter(other))
+    shutil.rmtree(cache / "snapshots" / other)
+    open_lab(node, create_adapter())
     for changes, expected in [
-        ({"revision": other}, "model.safetensors has SHA-256"),
         ({"alpha_pattern": {"q_proj": 64}}, "alpha_pattern"),
         ({"init_lora_weights": True}, "init_lora_weights is True, expected 'pissa'"),
         ({"use_rslora": True}, "use_rslora"),
@@ -282,12 +301,12 @@ def test_recipe_is_compared_with_student_and_not_teacher(
     create_language_model().save_pretrained(directory := tmp_path / "pretrained")
     node = start_with_recipe(start_network, binary, directory)
 
-    def create_pair(teacher: nn.Module, student: nn.Module) -> nn.Module:
-        return nn.ModuleDict({"teacher": teacher.requires_grad_(False), "student": student})
+    def open_pair(teacher: nn.Module, student: nn.Module) -> None:
+        open_lab(node, nn.ModuleDict({"teacher": teacher.requires_grad_(False), "student": student}), local=["teacher"])
 
-    open_lab(node, create_pair(create_language_model(num_hidden_layers=2), load_pretrained(directory)))
+    open_pair(create_language_model(num_hidden_layers=2), load_pretrained(directory))
     with pytest.raises(jinhollow.ModelMismatchError, match="hidden_act"):
-        open_lab(node, create_pair(load_pretrained(directory), load_pretrained(directory, hidden_act="relu")))
+        open_pair(load_pretrained(directory), load_pretrained(directory, hidden_act="relu"))
 
 
 def test_experts_are_traced_by_layer_and_keep_no_indexes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -296,9 +315,8 @@ def test_experts_are_traced_by_layer_and_keep_no_indexes(tmp_path: Path, monkeyp
     saved.save_pretrained(tmp_path)
     jinhollow.load_model(loaded, path := tmp_path / "model.safetensors")
     assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
-    sources = names.match_names(
-        loaded, {name: tensor.shape for name, tensor in safetensors.torch.load_file(path).items()}
-    )
+    shapes = {name: list(tensor.shape) for name, tensor in safetensors.torch.load_file(path).items()}
+    sources = DeclaredTensors(loaded, Manifest(shapes)).declaration.sources
     parts = [part for source in sources.values() for part in source.parts if part.indexes is not None]
     assert parts and not any(torch.is_tensor(part.indexes) or torch.is_tensor(part.selection) for part in parts)
 
@@ -346,7 +364,8 @@ def test_adapter_with_frozen_tensor_that_base_model_lacks_is_refused(
 @pytest.mark.parametrize("uses_lora", [False, True])
 @pytest.mark.parametrize("model_type", ["llama", "bert"])
 def test_tied_trainable_tokens_are_loaded_as_by_peft(tmp_path: Path, model_type: str, uses_lora: bool) -> None:
-    base, indexes = create_language_model(model_type, tie_word_embeddings=True), [1, 2]
+    create_language_model(model_type, tie_word_embeddings=True).save_pretrained(tmp_path / "base")
+    base, indexes = load_pretrained(tmp_path / "base"), [1, 2]
     config = peft.LoraConfig(trainable_token_indices=indexes)
     model = peft.get_peft_model(
         copy.deepcopy(base), config if uses_lora else peft.TrainableTokensConfig(token_indices=indexes)
@@ -360,22 +379,10 @@ def test_tied_trainable_tokens_are_loaded_as_by_peft(tmp_path: Path, model_type:
     assert torch.equal(flatten_weights(model), flatten_weights(peft.PeftModel.from_pretrained(base, tmp_path)))
 
 
-@pytest.mark.parametrize("output_name", ["last_hidden_state", "pooler_output"])
-def test_random_pooler_is_refused_only_if_loss_depends_on_it(
-    start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str
-) -> None:
-    model = create_adapter_with_random_pooler(tmp_path)
-    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
-    optimizer, is_used = torch.optim.AdamW(model.parameters()), output_name == "pooler_output"
-    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense") if is_used else nullcontext(), lab:
-        model(torch.arange(8)[None])[output_name][..., 0].sum().backward()
-        optimizer.step()
-    assert client.get_status().published != is_used
-    assert not model.pooler.dense._forward_hooks
-
-
 def create_adapter_genesis(binary: Path, directory: Path) -> subprocess.CompletedProcess[str]:
+    if '"lora_only"' in (directory / "adapter" / "adapter_config.json").read_text():  # As PEFT before 0.22 saves it.
+        tensors = safetensors.torch.load_file(path := directory / "adapter" / "adapter_model.safetensors")
+        safetensors.torch.save_file({name: value.clone() for name, value in tensors.items() if "lora_" in name}, path)
     for index in range(4):
         command = [binary, "keygen", "--name", f"lab{index}", "--address", f"127.0.0.1:{7000 + index}"]
         command += ["--weight", "1", "--key", f"lab{index}.key", "--entry", f"lab{index}.toml"]
@@ -408,89 +415,49 @@ def test_adapter_directory_is_joinable_or_refused(
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
 
 
+def load_adapter_of_random_base(model: nn.Module, directory: Path) -> None:
+    local = [name for name, parameter in model.named_parameters() if not parameter.requires_grad]
+    jinhollow.load_model(model, directory / "adapter" / "adapter_model.safetensors", local=local)
+
+
 def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_path: Path) -> None:
     model = peft.get_peft_model(create_language_model(attention_bias=True), peft.LoraConfig(bias="lora_only"))
     model.peft_config["default"].base_model_name_or_path = "organization/base"
     model.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
     if create_adapter_genesis(binary, tmp_path).returncode == 0:
-        jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
+        load_adapter_of_random_base(model, tmp_path)
 
 
-def create_adapter_with_random_pooler(directory: Path, **options: Any) -> peft.PeftModel:
-    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
-    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(directory / "base")
-    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig(**options))
-    model.save_pretrained(directory / "adapter")
-    return model
+def create_adapter_with_random_pooler(directory: Path) -> peft.PeftModel:
+    return peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig())
 
 
-@pytest.mark.parametrize("output_name", ["last_hidden_state", "pooler_output"])
-@pytest.mark.parametrize(("has_inputs", "is_compiled"), [(True, False), (False, True), (True, True)])
-def test_random_pooler_is_checked_with_backward_inputs_and_after_compilation(
-    start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str, has_inputs: bool, is_compiled: bool
-) -> None:
-    model = create_adapter_with_random_pooler(tmp_path)
-    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
-    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-    optimizer, is_used = torch.optim.AdamW(parameters), output_name == "pooler_output"
-    torch.compiler.reset()
-    model = torch.compile(model, backend="aot_eager", fullgraph=True, disable=not is_compiled)
-
-    def run_step() -> None:
-        loss = sum(model(torch.arange(8)[None] + offset)[output_name][..., 0].sum() for offset in range(2))
-        loss.backward(inputs=parameters if has_inputs else None)
-        optimizer.step()
-
-    run_step()
-    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense") if is_used else nullcontext(), lab:
-        run_step()
-    assert client.get_status().published != is_used
+def open_lab_with_random_pooler(directory: Path, declaring_ranks: list[int]) -> str:
+    torch.distributed.init_process_group("gloo")
+    model = nn.parallel.DistributedDataParallel(create_adapter_with_random_pooler(directory))
+    local = ["*.pooler"] if torch.distributed.get_rank() in declaring_ranks else []
+    try:
+        jinhollow.Lab(model, torch.optim.AdamW(model.parameters()), local=local).abort()
+    except jinhollow.ModelMismatchError as error:
+        return str(error)
+    return ""
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: no gradient reaches the pooler")
-def test_random_pooler_is_refused_if_its_output_is_detached(
+def test_random_pooler_must_be_declared_on_every_rank(
     start_network: StartNetwork, binary: Path, tmp_path: Path
 ) -> None:
-    model = create_adapter_with_random_pooler(tmp_path)
-    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
-    optimizer = torch.optim.AdamW(model.parameters())
-    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense"), lab:
-        output = model(torch.arange(8)[None])
-        output.last_hidden_state.mean(1).dist(output.pooler_output.detach()).backward()
-        optimizer.step()
-
-
-def run_pooler_step(directory: Path, pooling_rank: int) -> bool:
-    """Return whether Lab refuses a step in which only the loss of `pooling_rank` depends on the random pooler."""
-    torch.distributed.init_process_group("gloo")
-    adapter = peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig())
-    model = nn.parallel.DistributedDataParallel(adapter)
-    optimizer = torch.optim.AdamW(model.parameters())
-    output_name = "pooler_output" if torch.distributed.get_rank() == pooling_rank else "last_hidden_state"
-    lab = jinhollow.Lab(model, optimizer, close_timeout=0)
-    try:
-        with lab:
-            model(torch.arange(8)[None])[output_name][..., 0].sum().backward()
-            optimizer.step()
-    except jinhollow.ModelMismatchError as error:
-        return "pooler.dense" in str(error)
-    return False
-
-
-_UNCHECKED_RANK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only rank 0 is checked")
-
-
-@pytest.mark.parametrize("pooling_rank", [0, pytest.param(1, marks=_UNCHECKED_RANK)])
-def test_random_pooler_is_refused_on_any_rank(
-    start_network: StartNetwork, binary: Path, tmp_path: Path, pooling_rank: int
-) -> None:
-    create_adapter_with_random_pooler(tmp_path)
+    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
+    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(tmp_path / "base")
+    (model := create_adapter_with_random_pooler(tmp_path)).save_pretrained(tmp_path / "adapter")
     node = start_with_recipe(start_network, binary, tmp_path / "adapter")
-    with start_ranks(node, tmp_path, 2, run_pooler_step, tmp_path, pooling_rank) as wait_for_ranks:
-        assert wait_for_ranks() == [True, True]
-    assert not node.create_client().get_status().published
+    advice = "local=['base_model.model.pooler.dense.bias', 'base_model.model.pooler.dense.weight']"
+    # A copy lacks the marks of from_pretrained, so the files decide.
+    for module in (model, copy.deepcopy(model)):
+        with pytest.raises(jinhollow.ModelMismatchError, match=re.escape(advice)):
+            open_lab(node, module)
+    for declaring_ranks, is_refused in [([0], True), ([1], True), ([0, 1], False)]:
+        with start_ranks(node, tmp_path, 2, open_lab_with_random_pooler, tmp_path, declaring_ranks) as wait_for_ranks:
+            assert [advice in message for message in wait_for_ranks()] == [is_refused] * 2
 
 
 @pytest.mark.parametrize(
@@ -523,7 +490,7 @@ def test_biases_of_hub_base_model_are_read_from_cache(
         assert result.returncode == 2 and expected_error in result.stderr
     else:
         assert result.returncode == 0, result.stderr
-        jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
+        load_adapter_of_random_base(model, tmp_path)
 
 
 @pytest.mark.parametrize("model_type", ["bert", "albert"])
@@ -532,7 +499,7 @@ def test_pretraining_directory_is_bound_to_masked_language_model(tmp_path: Path,
     config = transformers.AutoConfig.for_model(model_type, num_hidden_layers=1, **sizes)
     transformers.AutoModelForPreTraining.from_config(config).save_pretrained(tmp_path)
     loaded = transformers.AutoModelForMaskedLM.from_config(config)
-    jinhollow.load_model(loaded, tmp_path / "model.safetensors")
+    jinhollow.load_model(loaded, path := tmp_path / "model.safetensors", local=read_advice(loaded, path, "local"))
     expected = transformers.AutoModelForMaskedLM.from_pretrained(tmp_path)
     assert torch.equal(flatten_weights(loaded), flatten_weights(expected))
 
@@ -552,28 +519,13 @@ def test_names_are_converted_as_by_transformers_4(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("options", [{}, {"use_dora": True}, {"modules_to_save": ["lm_head"]}])
 def test_adapter_directory_is_bound_to_injected_adapter(tmp_path: Path, options: dict[str, Any]) -> None:
-    base, config = create_language_model(), peft.LoraConfig(init_lora_weights=False, **options)
+    create_language_model().save_pretrained(tmp_path / "base")
+    base, config = load_pretrained(tmp_path / "base"), peft.LoraConfig(init_lora_weights=False, **options)
     saved = peft.get_peft_model(copy.deepcopy(base), copy.deepcopy(config))
     saved.save_pretrained(tmp_path, save_embedding_layers=False)
     loaded = peft.inject_adapter_in_model(config, base)  # As add_adapter of Transformers does.
     jinhollow.load_model(loaded, tmp_path / "adapter_model.safetensors")
     assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
-
-
-@pytest.mark.parametrize("output_name", ["last_hidden_state", "pooler_output"])
-def test_compiled_random_pooler_is_checked_after_frozen_encoder(
-    start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str
-) -> None:
-    model = create_adapter_with_random_pooler(tmp_path, target_modules=["pooler.dense"])
-    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
-    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-    optimizer, is_used = torch.optim.AdamW(parameters), output_name == "pooler_output"
-    compiled_model = torch.compile(model, backend="aot_eager", fullgraph=True)
-    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense") if is_used else nullcontext(), lab:
-        (compiled_model(torch.arange(8)[None])[output_name][..., 0].sum() + sum(map(torch.sum, parameters))).backward()
-        optimizer.step()
-    assert client.get_status().published != is_used
 
 
 @pytest.mark.parametrize("prefix", ["", "bert."])

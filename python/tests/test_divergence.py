@@ -1,7 +1,9 @@
 """Nothing of a diverged round stays in the lab: neither in buffers, nor in the optimizer, nor in its GradScaler."""
 
 import copy
+import itertools
 from pathlib import Path
+from typing import Any
 
 import pytest
 import safetensors.torch
@@ -12,9 +14,8 @@ from torch import nn
 
 import jinhollow
 from jinhollow.client import Body
-from jinhollow.monitor import WeightMonitor
 from jinhollow.optimizers import reset_optimizer_state
-from jinhollow.tensors import find_unique_references, is_finite
+from jinhollow.tensors import is_finite
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -41,21 +42,11 @@ def test_refused_spike_leaves_no_second_moments(start_network: StartNetwork) -> 
             for round_number in (1, 2):
                 job.optimizer.param_groups[0]["lr"] = 3 if (seed, round_number) == (0, 2) else 0.003
                 job.run_steps(10)
-                state_counts.append(sum(map(bool, job.optimizer.state.values())))
+                state_counts.append(sum(bool(state["exp_avg_sq"].any()) for state in job.optimizer.state.values()))
         assert seed > 0 or lab.results[1].reason == "rejected"
         return state_counts
 
     assert run_labs(start_network(INITIAL, lab_count=5), train_lab) == [[6, 0]] + [[6, 6]] * 4
-
-
-def test_spike_before_last_load_counts_for_refusal(start_network: StartNetwork) -> None:
-    job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    job.run_steps(3)
-    lab.abort()
-    for follows_refusal, expected_count in [(False, 6), (True, 0)]:
-        lab._exchange._reset_diverged_state(1, follows_refusal, is_new_round=True)
-        assert sum(map(bool, job.optimizer.state.values())) == expected_count
 
 
 def test_nonfinite_local_buffer_is_restored(start_network: StartNetwork, tmp_path: Path) -> None:
@@ -63,7 +54,7 @@ def test_nonfinite_local_buffer_is_restored(start_network: StartNetwork, tmp_pat
     nn.utils.parametrizations.spectral_norm(model[2])
     safetensors.torch.save_file(model.state_dict(), path)
     optimizer = torch.optim.Adam(model.parameters())
-    lab = jinhollow.Lab(model, optimizer, client=start_network(path)[0].create_client())
+    lab = jinhollow.Lab(model, optimizer, local=["*._u", "*._v"], client=start_network(path)[0].create_client())
     model[2].parametrizations.weight.original.data.fill_(torch.nan)
     compute_loss(model).backward()
     optimizer.step()
@@ -86,6 +77,8 @@ def test_fault_keeps_work_of_earlier_unmoved_rounds(start_network: StartNetwork,
     carried = flatten_weights(job.model)
     if fault == "overwrite":
         job.model.load_state_dict(Job().model.state_dict())
+        with pytest.raises(jinhollow.ModelMismatchError):
+            job.run_steps(1)
         job.run_steps(1)
     for _ in range({"nan": 1, "nan_in_two_rounds": 2}.get(fault, 0)):
         with job.model[0].weight.register_hook(lambda gradient: gradient * torch.nan):
@@ -137,7 +130,7 @@ def test_carried_weights_that_diverge_in_every_round_are_dropped(start_network: 
 def test_nonfinite_local_parameter_is_restored(start_network: StartNetwork) -> None:
     job, head = Job(), nn.Linear(32, 32).requires_grad_(False)
     job.model.append(head)
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    lab = job.open_lab(start_network(INITIAL)[0].create_client(), local=["5"])
     local_optimizer = torch.optim.Adam(head.requires_grad_().parameters())
     job.model[4].weight.data.fill_(torch.nan)
     for _ in range(2):
@@ -157,7 +150,9 @@ def test_nan_batch_with_local_parameter_costs_one_round(
     job, head = Job(), nn.Linear(32, 32)
     job.model.append(head)
     optimizers, initial_weight = [job.optimizer, torch.optim.Adam(head.parameters())], head.weight.detach().clone()
-    lab = job.open_lab(start_network(INITIAL, round_seconds=4)[0].create_client(), steps_per_round=6, overlap=overlap)
+    lab = job.open_lab(
+        start_network(INITIAL, round_seconds=4)[0].create_client(), local=["5"], steps_per_round=6, overlap=overlap
+    )
 
     def run_step(loss_factor: float) -> None:
         job.model.zero_grad()
@@ -191,22 +186,22 @@ def test_close_before_end_of_round_leaves_no_diverged_weights(
     assert torch.equal(flatten_weights(job.model), expected)
 
 
-@pytest.mark.parametrize("value", [torch.inf, 1e9])
+@pytest.mark.parametrize(("value", "refusal_count"), [(torch.inf, 0), (1e9, 1)])
 def test_diverged_local_parameter_costs_one_round(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, value: float
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, value: float, refusal_count: int
 ) -> None:
     job, head = Job(optimizer_class=torch.optim.SGD), nn.Linear(32, 32)
     job.model.append(head)
     client = start_network(INITIAL, round_seconds=10)[0].create_client()
-    lab = job.open_lab(client, steps_per_round=1, overlap=False)
-    while "invalid_update" not in caplog.text and lab.round <= 5:
+    lab = job.open_lab(client, local=["5"], steps_per_round=1, overlap=False)
+    while "invalid_update" not in caplog.text and "not finite" not in caplog.text and lab.round <= 5:
         head.bias.data.fill_(value)
         job.run_steps(1)
     refused_round = lab.published_round
     while lab.published_round == refused_round:
         job.run_steps(1)
     lab.abort()
-    assert caplog.text.count("invalid_update") == 1, caplog.text
+    assert caplog.text.count("invalid_update") == refusal_count, caplog.text
 
 
 @pytest.mark.parametrize(
@@ -219,14 +214,14 @@ def test_local_parameter_is_restored_only_after_growth_and_refusal(
     job, head = Job(), nn.LayerNorm(32)
     job.model.append(head)
     optimizer = torch.optim.SGD(head.parameters(), lr=1, momentum=0.5)
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    lab = job.open_lab(start_network(INITIAL)[0].create_client(), local=["5"])
     head.bias.grad = torch.full_like(head.bias, gradient)
     optimizer.step()
     lab.abort()
     if is_backed_up:  # With overlap, a load follows the first steps of an update.
-        lab._exchange._recover_local_parameters(1, False)
+        lab._exchange._local_tensors.recover_values(1, False)
 
-    lab._exchange._recover_local_parameters(1, follows_refusal)
+    lab._exchange._local_tensors.recover_values(1, follows_refusal)
     optimizer.step()
     expected = 0 if follows_refusal and gradient > 1 else -2.5 * gradient
     torch.testing.assert_close(head.bias.data, torch.full_like(head.bias, expected))
@@ -235,7 +230,7 @@ def test_local_parameter_is_restored_only_after_growth_and_refusal(
 def test_close_before_end_of_round_restores_grown_local_parameter(start_network: StartNetwork) -> None:
     job, head = Job(optimizer_class=torch.optim.SGD), nn.Linear(32, 32)
     job.model.append(head)
-    with job.open_lab(start_network(INITIAL)[0].create_client(), close_timeout=0):
+    with job.open_lab(start_network(INITIAL)[0].create_client(), local=["5"], close_timeout=0):
         head.bias.data.fill_(1e9)
         job.run_steps(1)
     assert head.bias.abs().max() < 1
@@ -250,27 +245,55 @@ def test_nonfinite_sparse_momentum_is_reset() -> None:
         assert reset_optimizer_state([optimizer], lambda tensors: all(map(is_finite, tensors))) == expected_count
 
 
-def test_nan_step_after_nan_round_does_not_count_as_undone_load() -> None:
-    model = copy.deepcopy(INITIAL)
-    monitor = WeightMonitor(find_unique_references(model))
-    for _ in range(2):
-        model.load_state_dict(INITIAL.state_dict())
-        monitor.record_load()
-        for _ in range(40):
-            monitor.begin_step()
-            for parameter in model.parameters():
-                parameter.data.fill_(torch.nan)
-            assert not monitor.end_step(is_last=True)
-
-
 @pytest.mark.parametrize("value", [3.0, 1e9, torch.nan])
 def test_refusal_keeps_local_parameter_of_previous_round(start_network: StartNetwork, value: float) -> None:
     job, head = Job(), nn.LayerNorm(32)
     job.model.append(head)
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    lab = job.open_lab(start_network(INITIAL)[0].create_client(), local=["5"])
     lab.abort()
     for bias, follows_refusal in [(3.0, False), (value, True)]:
         head.bias.data.fill_(bias)
 
-        lab._exchange._recover_local_parameters(1, follows_refusal)
+        lab._exchange._local_tensors.recover_values(1, follows_refusal)
     assert (head.bias == 3).all()
+
+
+class NestedStateAdam:
+    """A wrapper without hooks, around an optimizer whose state the client cannot read."""
+
+    def __init__(self, parameters: Any, **options: Any) -> None:
+        self.inner = {"all": AdamWithNestedMoment(parameters, **options)}
+
+    def step(self) -> None:
+        self.inner["all"].step()
+
+
+class AdamWithNestedMoment(torch.optim.Adam):
+    def step(self) -> None:
+        super().step()
+        for parameter, state in self.state.items():
+            parameter.data.add_(state.setdefault("nested", [torch.zeros(())])[0].add_(0 * parameter.grad.sum()))
+
+
+@pytest.mark.parametrize("fault", ["gradient", "weight", "overflowing weight"])
+def test_loop_that_skips_nonfinite_losses_loses_at_most_one_round(start_network: StartNetwork, fault: str) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> list[bool]:
+        job = Job(seed, NestedStateAdam if seed == 0 else torch.optim.Adam)
+        lab = job.open_lab(client, steps_per_round=10)
+        for iteration in itertools.takewhile(lambda _: lab.round <= 3, itertools.count()):
+            job.model.zero_grad()
+            if (loss := compute_loss(job.model)).isfinite():
+                loss.backward()
+                if (seed, iteration, fault) == (0, 14, "gradient"):
+                    job.model[2].weight.grad[0, 0] = torch.inf
+                job.optimizer.step()
+            if (seed, iteration, fault) == (0, 14, "weight"):
+                job.model[2].weight.data[0, 0] = torch.nan
+            if (seed, iteration, fault) == (0, 14, "overflowing weight"):
+                with lab.edit_weights():
+                    job.model[4].weight.fill_(1e30)
+        lab.abort()
+        return [result.accepted for result in lab.results]
+
+    results = run_labs(start_network(INITIAL, round_seconds=10), train_lab)[0]
+    assert results == [True, fault != "overflowing weight", True]

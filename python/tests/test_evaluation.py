@@ -102,9 +102,7 @@ def test_own_evaluation_changes_neither_update_nor_weights(start_network: StartN
     assert torch.equal(model.eval()(batch).logits, expected.eval()(batch).logits)
 
 
-def test_close_inside_evaluation_does_not_drop_last_steps(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
-) -> None:
+def test_close_inside_evaluation_does_not_drop_last_steps(start_network: StartNetwork) -> None:
     nodes, job, labs = start_network(INITIAL), Job(), []
     client = RecordingClient(nodes[3])
 
@@ -117,7 +115,7 @@ def test_close_inside_evaluation_does_not_drop_last_steps(
     closing = start_thread(labs[0].close)
     start_round(nodes[:3], 1).result(TIMEOUT_SECONDS)
     wait_until(lambda: closing.done() or 2 in client.updates)
-    assert list(client.updates) == [1, 2] and "overwritten" not in caplog.text
+    assert list(client.updates) == [1, 2]
     assert all(node.create_client().get_status(2, TIMEOUT_SECONDS).round == 2 for node in nodes)
     start_round(nodes[:3], 2)
     closing.result(TIMEOUT_SECONDS)

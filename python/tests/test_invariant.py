@@ -1,17 +1,30 @@
-"""What the optimizer trains is the network's tensors, starting from the certified values."""
+"""What the optimizer trains is the network's tensors, starting from the certified values. Anything else raises."""
 
 import copy
-from collections.abc import Callable
+import pickle
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
+import safetensors.torch
 import torch
+from localnet import run_localnet
 from regression import INITIAL, Job, compute_loss, evaluate_round
-from support import StartNetwork, flatten_weights, run_labs
+from support import LAB_COUNT, LONG_ROUND_SECONDS, StartNetwork, flatten_weights, run_labs
 from torch import nn
 from torch.distributed import checkpoint
 
 import jinhollow
+
+
+@pytest.fixture(scope="module")
+def client(binary: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[jinhollow.Client]:
+    """The node of a network that starts from INITIAL. No test may publish to it."""
+    directory = tmp_path_factory.mktemp("network")
+    with run_localnet(binary, directory, INITIAL, lab_count=LAB_COUNT, round_seconds=30 * LONG_ROUND_SECONDS) as nodes:
+        yield nodes[0].create_client()
+        assert not nodes[0].create_client().get_status().published
 
 
 class MasterWeightAdam(torch.optim.Adam):
@@ -20,60 +33,106 @@ class MasterWeightAdam(torch.optim.Adam):
     @torch.no_grad()
     def step(self) -> None:
         for parameter, state in self.state.items():
-            parameter.copy_(state["master"])
+            parameter.copy_(state.get("master", parameter))
         super().step()
         for parameter, state in self.state.items():
             state["master"] = parameter.clone()
 
 
 class HiddenMasterAdam(torch.optim.Adam):
-    """Steps from a flat copy of the parameters outside its state."""
+    """Steps from copies of the parameters outside its state."""
 
-    master: torch.Tensor | None = None
+    def __init__(self, parameters: Any, **options: Any) -> None:
+        super().__init__(parameters, **options)
+        self.masters = {parameter: parameter.detach().clone() for parameter in self.param_groups[0]["params"]}
 
     @torch.no_grad()
     def step(self) -> None:
-        parameters = self.param_groups[0]["params"]
-        if self.master is not None:
-            nn.utils.vector_to_parameters(self.master, parameters)
+        for parameter, master in self.masters.items():
+            parameter.copy_(master)
         super().step()
-        self.master = nn.utils.parameters_to_vector(parameters)
+        for parameter, master in self.masters.items():
+            master.copy_(parameter)
 
 
-def test_master_weights_in_state_follow_each_model(start_network: StartNetwork) -> None:
+class OffloadedAdam:
+    """Has no hooks, and steps float64 copies of the parameters with one optimizer each."""
+
+    def __init__(self, parameters: Any, **options: Any) -> None:
+        self.masters = {parameter: parameter.detach().double() for parameter in parameters}
+        self.optimizers = [torch.optim.Adam([master], **options) for master in self.masters.values()]
+
+    @torch.no_grad()
+    def step(self) -> None:
+        for (parameter, master), optimizer in zip(self.masters.items(), self.optimizers, strict=True):
+            master.grad = parameter.grad.double()
+            optimizer.step()
+            parameter.copy_(master)
+
+
+def test_master_weights_follow_each_model_and_edit(start_network: StartNetwork) -> None:
     def train_lab(client: jinhollow.Client, seed: int) -> None:
-        job = Job(seed, MasterWeightAdam)
-        with job.open_lab(client, steps_per_round=30) as lab:
-            for _ in range(3):
-                job.run_steps(29 + (lab.round == 1))
-                certified = flatten_weights(job.model)
-                assert lab.has_certified_weights
-                job.run_steps(1)
-                assert (flatten_weights(job.model) - certified).abs().max() < 0.01
-            lab.abort()
+        job = Job(seed, [MasterWeightAdam, HiddenMasterAdam, OffloadedAdam, OffloadedAdam][seed])
+        lab = job.open_lab(client, steps_per_round=30, master_weights=job.optimizer.masters.get if seed % 2 else None)
+        for _ in range(3):
+            job.run_steps(29 + (lab.round == 1))
+            assert lab.has_certified_weights
+            with lab.edit_weights():
+                job.model[4].bias.add_(0.02)
+            edited = flatten_weights(job.model)
+            job.run_steps(1)
+            assert (flatten_weights(job.model) - edited).abs().max() < 0.01
+        lab.abort()
 
     run_labs(start_network(INITIAL), train_lab)
 
 
-def test_master_weights_outside_state_are_refused(start_network: StartNetwork) -> None:
+def test_undeclared_master_weights_are_refused(start_network: StartNetwork) -> None:
     def train_lab(client: jinhollow.Client, seed: int) -> None:
         job = Job(seed, HiddenMasterAdam)
-        with pytest.raises(jinhollow.UnsupportedError, match="own copy"), job.open_lab(client, steps_per_round=30):
+        expected = r"values of tensor '\d\.\w+' with its own copy; pass master_weights"
+        with pytest.raises(jinhollow.UnsupportedError, match=expected), job.open_lab(client, steps_per_round=30):
             job.run_steps(31)
 
     run_labs(start_network(INITIAL), train_lab)
 
 
-def test_master_weights_of_second_optimizer_are_refused(start_network: StartNetwork) -> None:
+def test_master_weights_of_second_optimizer_are_refused(client: jinhollow.Client) -> None:
     job = Job()
     job.optimizer = torch.optim.Adam(job.model[:4].parameters())
+    nn.init.ones_(job.model[4].weight)
     second = HiddenMasterAdam(job.model[4].parameters())
-    second.master = torch.ones(64 * 32 + 32)
-    nn.utils.vector_to_parameters(second.master.clone(), job.model[4].parameters())
-    client = start_network(INITIAL)[0].create_client()
     with pytest.raises(jinhollow.UnsupportedError), jinhollow.Lab(job.model, [job.optimizer, second], client=client):
         job.run_steps(1)
         second.step()
+
+
+def test_offloaded_copies_in_ambiguous_order_are_refused(client: jinhollow.Client) -> None:
+    job = Job()
+    for index in (0, 2):
+        nn.init.zeros_(job.model[index].bias)
+    job.optimizer = OffloadedAdam(reversed(list(job.model.parameters())))
+    with pytest.raises(jinhollow.UnsupportedError, match=r"copy of tensor '\d\.bias'"), job.open_lab(client):
+        job.run_steps(1)
+
+
+class AveragingAdam(torch.optim.Adam):
+    """Keeps a running average of the weights, as schedule-free optimizers do."""
+
+    def step(self) -> None:
+        super().step()
+        for parameter, state in self.state.items():
+            state["average"] = state.get("average", parameter.detach()) * 0.99
+
+
+def test_state_that_resembles_weights_must_be_declared(client: jinhollow.Client) -> None:
+    job = Job(0, AveragingAdam)
+    with pytest.raises(jinhollow.UnsupportedError, match=r"'average' of tensor '0\.weight'"), job.open_lab(client):
+        job.run_steps(1)
+    lab = job.open_lab(client, master_weights=lambda parameter: job.optimizer.state[parameter].get("average"))
+    assert torch.equal(job.optimizer.state[job.model[0].bias]["average"], INITIAL[0].bias)
+    job.run_steps(2)
+    lab.abort()
 
 
 def unfreeze_layer(job: Job) -> None:
@@ -84,6 +143,10 @@ def replace_parameter(job: Job) -> None:
     job.model[4].bias = nn.Parameter(job.model[4].bias.detach().clone())
 
 
+def resize_parameter(job: Job) -> None:
+    job.model.table.data = torch.ones(9)
+
+
 def tie_parameters(job: Job) -> None:
     job.model[2].bias = job.model[0].bias
 
@@ -92,24 +155,32 @@ def add_foreign_parameter(job: Job) -> None:
     job.optimizer.add_param_group({"params": [nn.Parameter(torch.ones(7))]})
 
 
-@pytest.mark.parametrize("include_frozen", [False, True])
-def test_changed_module_is_refused_before_publishing(
-    start_network: StartNetwork, tmp_path: Path, include_frozen: bool
-) -> None:
-    def create_job() -> Job:
-        job = Job()
-        job.model[0].weight.requires_grad_(False)
-        return job
+def create_job_with_frozen_tensors() -> Job:
+    job = Job()
+    job.model[0].weight.requires_grad_(False)
+    job.model.table = nn.Parameter(torch.ones(8))
+    job.model.register_buffer("mask", torch.ones(32, dtype=torch.bool))
+    job.model.register_buffer("codebook", torch.ones(1024, 32))
+    job.model.register_buffer("counter", torch.tensor([0]))
+    return job
 
-    jinhollow.save_model(create_job().model, tmp_path / "initial.safetensors", include_frozen=include_frozen)
-    client = start_network(tmp_path / "initial.safetensors")[0].create_client()
+
+def test_changed_module_is_refused_before_publishing(start_network: StartNetwork) -> None:
+    client = start_network(create_job_with_frozen_tensors().model)[0].create_client()
     for edit_job, expected in [
-        (unfreeze_layer, "'0.weight', which the network " + ("freezes" if include_frozen else "does not have")),
-        (replace_parameter, r"shape \[32\] that is not in the module"),
+        (unfreeze_layer, r"trains tensor '0.weight', which is frozen"),
+        (replace_parameter, "'4.bias' was removed, replaced, tied or resized"),
+        (resize_parameter, "'table' was removed, replaced, tied or resized"),
         (tie_parameters, "'2.bias' was removed, replaced, tied or resized"),
         (add_foreign_parameter, r"shape \[7\] that is not in the module"),
+        (lambda job: job.model.register_buffer("extra", torch.ones(1)), r"local=\['extra'\]"),
+        (lambda job: job.model.register_buffer("mask", None), "'mask' was removed"),
+        (lambda job: delattr(job.model, "mask"), "'mask' was removed"),
+        (lambda job: job.model.mask[5:6].fill_(False), r"'mask' has changed, but is frozen.*local=\['mask'\]"),
+        (lambda job: job.model.codebook[700].mul_(2), r"'codebook' has changed.*averaged=\['codebook'\]"),
+        (lambda job: job.model[0].weight[3].neg_(), r"'0.weight' has changed"),
     ]:
-        job = create_job()
+        job = create_job_with_frozen_tensors()
         with pytest.raises(jinhollow.ModelMismatchError, match=expected), job.open_lab(client, steps_per_round=4):
             job.run_steps(2)
             edit_job(job)
@@ -117,37 +188,43 @@ def test_changed_module_is_refused_before_publishing(
     assert not client.get_status().published
 
 
-def test_omitted_parameter_with_own_optimizer_stays_local(start_network: StartNetwork) -> None:
-    client, job = start_network(INITIAL)[0].create_client(), Job()
-    job.model.append(nn.Linear(32, 32))
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"'5\.weight'"):
-        jinhollow.Lab(job.model, torch.optim.Adam(job.model.parameters()), client=client)
-    lab = job.open_lab(client, steps_per_round=4, overlap=True)
-    job.run_steps(4)
-    lab.abort()
-    assert lab.published_round == 1
-
-
-def test_tie_of_different_network_tensors_is_refused(start_network: StartNetwork) -> None:
-    client, tied, aliased = start_network(INITIAL)[0].create_client(), Job(), Job()
-    tie_parameters(tied)
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"ties '0.bias' and '2.bias'"):
-        tied.open_lab(client)
-    aliased.model[2].bias.data = aliased.model[0].bias.data
-    with pytest.raises(jinhollow.ModelMismatchError, match="shares memory"):
-        aliased.open_lab(client)
-
-
-def test_tie_of_copies_with_compression_error_is_accepted(
+def test_local_mask_survives_restart_and_frozen_one_is_loaded(
     start_network: StartNetwork, caplog: pytest.LogCaptureFixture
 ) -> None:
-    initial, job = copy.deepcopy(INITIAL), Job()
-    initial[2].bias.data = initial[0].bias.data.round(decimals=2)
-    tie_parameters(job)
-    job.optimizer = torch.optim.Adam(job.model.parameters())
-    job.open_lab(start_network(initial)[0].create_client()).abort()
-    assert torch.equal(job.model[0].bias, initial[2].bias)
-    assert "ties '0.bias' and '2.bias'" in caplog.text
+    client, job = (
+        start_network(create_job_with_frozen_tensors().model)[0].create_client(),
+        create_job_with_frozen_tensors(),
+    )
+    job.model.mask[16:], job.model.counter[0] = False, 20  # As a restarted trainer loads them from its checkpoint.
+    with job.open_lab(client, local=["mask"], close_timeout=0):
+        job.model.mask[0] = False
+        job.run_steps(1)
+    assert client.get_status().published and job.model.mask.sum() == 15 and job.model.counter == 20
+
+    job.open_lab(client).abort()
+    assert job.model.mask.all() and "local=['mask'] keeps them" in caplog.text
+
+
+def test_buffer_of_plain_state_dict_must_not_change(start_network: StartNetwork, tmp_path: Path) -> None:
+    job = Job()
+    job.model.register_buffer("average", torch.ones(4))
+    safetensors.torch.save_file(job.model.state_dict(), path := tmp_path / "state.safetensors")
+    lab = job.open_lab(start_network(path)[0].create_client(), close_timeout=0)
+    with pytest.raises(jinhollow.ModelMismatchError, match="'average' has changed"), lab:
+        job.model.average.mul_(0.9)
+        job.run_steps(1)
+
+
+def test_parameter_that_network_lacks_must_be_local(start_network: StartNetwork) -> None:
+    client, job = start_network(INITIAL)[0].create_client(), Job()
+    job.model.append(nn.Linear(32, 32))
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"local=\['5.bias', '5.weight'\]"):
+        job.open_lab(client)
+    job.optimizer, initial_bias = torch.optim.Adam(job.model.parameters()), job.model[5].bias.detach().clone()
+    lab = job.open_lab(client, local=["5"], steps_per_round=4, overlap=True)
+    job.run_steps(4)
+    lab.abort()
+    assert lab.published_round == 1 and not torch.equal(job.model[5].bias, initial_bias)
 
 
 def test_parameters_with_common_elements_are_refused(start_network: StartNetwork, tmp_path: Path) -> None:
@@ -175,186 +252,101 @@ def copy_data(model: nn.Module, saved: nn.Module, _: Path) -> None:
 
 def assign_data(model: nn.Module, saved: nn.Module, _: Path) -> None:
     for parameter, value in zip(model.parameters(), saved.parameters(), strict=True):
-        parameter.data = value.data
-
-
-def copy_first_layer(model: nn.Module, saved: nn.Module, directory: Path) -> None:
-    copy_data(model[0], INITIAL[0], directory)
-
-
-def test_partial_copy_of_local_checkpoint_is_found(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    job.run_steps(5)
-    saved = copy.deepcopy(job.model)
-    job.run_steps(40)
-    copy_data(job.model[0], saved[0], tmp_path)
-    job.run_steps(1)
-    lab.abort()
-    assert "overwritten" in caplog.text
-
-
-def test_partial_copy_of_foreign_checkpoint_is_found(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job, other = Job(), Job(seed=1)
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    other.run_steps(5)
-    job.run_steps(45)
-    copy_data(job.model[0], other.model[0], tmp_path)
-    job.run_steps(1)
-    lab.abort()
-    assert "overwritten" in caplog.text
-
-
-@pytest.mark.xfail(strict=True, reason="known issue: unknown values in a part of the model count as training")
-def test_partial_copy_of_foreign_checkpoint_with_equal_progress_is_found(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job, other = Job(), Job(seed=1)
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    other.run_steps(45)
-    job.run_steps(45)
-    copy_data(job.model[0], other.model[0], tmp_path)
-    job.run_steps(1)
-    lab.abort()
-    assert "overwritten" in caplog.text
-
-
-@pytest.mark.parametrize("load_weights", [load_distributed_checkpoint, copy_data, assign_data, copy_first_layer])
-def test_checkpoint_loaded_in_place_is_replaced_by_certified_weights(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, load_weights: Callable[..., None]
-) -> None:
-    job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    job.run_steps(5)
-    saved = copy.deepcopy(job.model)
-    job.run_steps(40)
-    load_weights(job.model, saved, tmp_path / "checkpoint")
-    job.run_steps(1)
-    lab.abort()
-    assert "overwritten" in caplog.text
-    assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL))
-
-
-def test_changes_by_training_loop_keep_progress(start_network: StartNetwork) -> None:
-    client = start_network(INITIAL)[0].create_client()
-    for edit_parameter, interval in [
-        (lambda parameter: parameter.clamp_(-0.02, 0.02), 1),
-        (lambda parameter: parameter.div_(parameter.norm()), 1),
-        (lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().quantile(0.3)), 10),
-    ]:
-        job, restored_steps = Job(), []
-        lab = job.open_lab(client)
-        for step in range(1, 51):
-            job.run_steps(1)
-            restored_steps += [step] * lab.has_certified_weights
-            with torch.no_grad():
-                for parameter in job.model.parameters() if step % interval == 0 else []:
-                    edit_parameter(parameter)
-        lab.abort()
-        assert restored_steps in ([], [2])
+        parameter.data = value.data.clone()
 
 
 def load_module_state(model: nn.Module, saved: nn.Module, _: Path) -> None:
     model.load_state_dict(saved.state_dict())
 
 
-def clamp_parameters(model: nn.Module) -> None:
-    for parameter in model.parameters():
-        parameter.data.clamp_(-0.12, 0.12)
+Edit = Callable[[nn.Module, nn.Module, Path], object]
+# Each has the first tensor that it changes, and a function of the model and of another lab's model.
+EDITS: dict[str, tuple[str, Edit]] = {
+    "distributed checkpoint": ("0.bias", load_distributed_checkpoint),
+    "load_state_dict": ("0.bias", load_module_state),
+    "copy": ("0.bias", copy_data),
+    "assignment": ("0.bias", assign_data),
+    "one layer": ("2.bias", lambda model, saved, path: copy_data(model[2], saved[2], path)),
+    "one row": ("2.weight", lambda model, saved, _: model[2].weight.data[60].copy_(saved[2].weight[60].detach())),
+    "one bit": ("4.weight", lambda model, *_: model[4].weight.data.view(torch.int32)[31, 1].bitwise_xor_(1)),
+    "clamp": ("0.weight", lambda model, *_: model[0].weight.data.clamp_(-0.1, 0.1)),
+    "permutation": ("2.weight", lambda model, *_: model[2].weight.data.copy_(model[2].weight.data.roll(1, 0))),
+    "signs": ("2.weight", lambda model, *_: model[2].weight.data[:, 1].neg_()),
+}
 
 
-@pytest.mark.parametrize(
-    ("swap_weights", "restore_weights", "is_clamp_first"),
-    [
-        (load_module_state, load_module_state, True),
-        (load_module_state, load_module_state, False),
-        (load_module_state, copy_data, True),
-        (load_module_state, copy_data, False),
-        (copy_data, load_module_state, True),
-    ],
-)
-def test_clamp_and_undone_swap_keep_progress(
-    start_network: StartNetwork,
-    tmp_path: Path,
-    swap_weights: Callable[..., None],
-    restore_weights: Callable[..., None],
-    is_clamp_first: bool,
+@pytest.mark.parametrize("step_count", [0, 45])
+@pytest.mark.parametrize("name", EDITS)
+def test_change_outside_step_raises_unless_declared(
+    client: jinhollow.Client, tmp_path: Path, name: str, step_count: int
 ) -> None:
+    job, other, (key, edit_model) = Job(), Job(seed=1), EDITS[name]
+    lab = job.open_lab(client)
+    other.run_steps(45)
+    job.run_steps(step_count)
+    edit_model(job.model, other.model, tmp_path / "first")
+    assert not lab.has_certified_weights
+    with pytest.raises(jinhollow.ModelMismatchError, match=rf"'{key}' was changed outside.*lab\.edit_weights"):
+        job.run_steps(1)
+    job.run_steps(1)  # A loop that catches the error continues from the certified weights.
+    assert lab.has_certified_weights and torch.equal(flatten_weights(job.model), flatten_weights(INITIAL))
+
+    with lab.edit_weights():
+        edit_model(job.model, other.model, tmp_path / "second")
+    edited = flatten_weights(job.model)
+    job.run_steps(1)
+    lab.abort()
+    assert not lab.has_certified_weights and (flatten_weights(job.model) - edited).abs().max() < 0.02
+
+
+@pytest.mark.parametrize("later_action", ["close", "edit"])
+def test_change_before_close_or_edit_raises(client: jinhollow.Client, later_action: str) -> None:
     job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"'0\.bias' was changed"), job.open_lab(client) as lab:
+        job.run_steps(3)
+        job.model[0].bias.data.zero_()
+        if later_action == "edit":
+            with lab.edit_weights():
+                job.model[2].bias.zero_()
+            job.run_steps(1)
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_change_after_failed_step_raises(client: jinhollow.Client, is_wrapped: bool) -> None:
+    job = Job(0, OffloadedAdam if is_wrapped else torch.optim.Adam)
+    with pytest.raises(jinhollow.ModelMismatchError, match="was changed"), job.open_lab(client):
+        job.run_steps(3)
+        inner = job.optimizer.optimizers[0] if is_wrapped else job.optimizer
+        with pytest.raises(ZeroDivisionError), inner.register_step_pre_hook(lambda *_: 1 / 0):
+            job.run_steps(1)
+        job.model.load_state_dict(INITIAL.state_dict())
+        job.run_steps(1)
+
+
+@pytest.mark.parametrize("swap_weights", [load_module_state, copy_data, assign_data])
+def test_undone_swap_keeps_progress(client: jinhollow.Client, tmp_path: Path, swap_weights: Edit) -> None:
+    job = Job()
+    lab = job.open_lab(client)
     job.run_steps(20)
-    if is_clamp_first:
-        clamp_parameters(job.model)
-    backup = copy.deepcopy(job.model)
-    backup.load_state_dict(job.model.state_dict())  # The copy has the monitor's hooks too.
+    backup = pickle.loads(pickle.dumps(copy.deepcopy(job.model)))  # The copies do not take the Lab along.
     swap_weights(job.model, INITIAL, tmp_path)
-    restore_weights(job.model, backup, tmp_path)
-    if not is_clamp_first:
-        clamp_parameters(job.model)
+    swap_weights(job.model, backup, tmp_path)
     job.run_steps(1)
     lab.abort()
     assert not lab.has_certified_weights
 
 
-@pytest.mark.parametrize("load_weights", [load_module_state, copy_data])
-def test_repeated_load_of_recent_checkpoint_is_found(
-    start_network: StartNetwork, tmp_path: Path, load_weights: Callable[..., None]
-) -> None:
-    job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    job.run_steps(20)
-    saved = copy.deepcopy(job.model)
-    job.run_steps(1)
-    load_weights(job.model, saved, tmp_path)
-    load_module_state(job.model, saved, tmp_path)
-    job.run_steps(1)
-    lab.abort()
-    assert lab.has_certified_weights
-
-
-def test_rare_changes_of_one_tensor_keep_progress(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
-) -> None:
-    client = start_network(INITIAL)[0].create_client()
-    for edit_parameter in [
-        lambda parameter: parameter.clamp_(-0.001, 0.002),
-        lambda parameter: parameter.div_(parameter.norm(dim=0) / 3),
-        lambda parameter: parameter[30:34].normal_(),
-        lambda parameter: parameter.div_(parameter.norm(dim=1, keepdim=True) / 3),
-        lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().quantile(0.97)),
-    ]:
-        job = Job()
-        lab = job.open_lab(client)
-        job.run_steps(30)
-        edit_parameter(job.model[2].weight.data)
-        job.run_steps(2)
-        lab.abort()
-        assert "overwritten" not in caplog.text
-
-
-def test_pruning_and_clamping_in_half_precision_keep_progress(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
-) -> None:
-    client = start_network(INITIAL)[0].create_client()
-    for edit_parameter in [
-        lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().median()),
-        lambda parameter: parameter.clamp_(-0.06, 0.06),
-    ]:
-        job = Job()
-        job.model.bfloat16()
-        job.optimizer.param_groups[0]["lr"] = 2e-5
-        lab = job.open_lab(client)
-        with torch.autocast("cpu", torch.bfloat16):
-            job.run_steps(10)
-            for parameter in job.model.parameters():
-                edit_parameter(parameter.data)
+def test_edit_is_part_of_update(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed)
+        with job.open_lab(client) as lab:
             job.run_steps(2)
-        lab.abort()
-        assert "overwritten" not in caplog.text
+            with lab.edit_weights():
+                job.model[4].bias.add_(0.1)
+
+    nodes = start_network(INITIAL)
+    run_labs(nodes, train_lab)
+    assert (nodes[0].create_client().get_weights(1)["4.bias"] - INITIAL[4].bias).min() > 0.03
 
 
 def test_idle_last_optimizer_does_not_stop_publishing(start_network: StartNetwork) -> None:
@@ -370,9 +362,9 @@ def test_idle_last_optimizer_does_not_stop_publishing(start_network: StartNetwor
 
 
 @pytest.mark.parametrize("fused", [False, True])
-def test_skipped_steps_do_not_count(start_network: StartNetwork, fused: bool) -> None:
+def test_skipped_steps_do_not_count(client: jinhollow.Client, fused: bool) -> None:
     job, scaler = Job(fused=fused), torch.amp.GradScaler("cpu", init_scale=2.0**40)
-    with job.open_lab(start_network(INITIAL)[0].create_client(), steps_per_round=4, close_timeout=0) as lab:
+    with job.open_lab(client, steps_per_round=4, close_timeout=0) as lab:
         for _ in range(4):  # Every gradient overflows float16.
             job.optimizer.zero_grad()
             with torch.autocast("cpu", torch.float16):
@@ -407,85 +399,18 @@ def test_round_without_step_is_reported(start_network: StartNetwork, caplog: pyt
     assert f"round {first_round} passed without a step" in caplog.text
 
 
-@pytest.mark.parametrize("is_overwritten", [False, True])
-def test_sample_of_column_slice_has_only_its_elements(start_network: StartNetwork, is_overwritten: bool) -> None:
+def test_checksum_of_column_slice_has_only_its_elements(client: jinhollow.Client) -> None:
     job, matrix = Job(), torch.zeros(32, 2048)
     job.model[4].weight.data = matrix[:, :64]
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    (matrix[:, :64] if is_overwritten else matrix[:, 64:]).fill_(1)
-    has_certified_weights = lab.has_certified_weights
-    job.run_steps(1)
-    lab.abort()
-    assert has_certified_weights != is_overwritten
-    assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL)) == is_overwritten
-
-
-LOCAL_HEAD_IS_REFUSED = pytest.mark.xfail(
-    strict=True, raises=jinhollow.ModelMismatchError, reason="journal/bugs/bug-local-parameter-refused.md"
-)
-
-
-@pytest.mark.parametrize("case", ["wrapper", pytest.param("load_model", marks=LOCAL_HEAD_IS_REFUSED)])
-def test_module_with_local_head_matches_names(start_network: StartNetwork, tmp_path: Path, case: str) -> None:
-    job, head = Job(), nn.Linear(32, 32)
-    if case == "wrapper":
-        model = nn.ModuleDict({"body": job.model, "head": head})
-        jinhollow.Lab(model, job.optimizer, client=start_network(INITIAL)[0].create_client()).abort()
-    else:
-        jinhollow.save_model(INITIAL, tmp_path / "model.safetensors")
-        jinhollow.load_model(job.model.append(head), tmp_path / "model.safetensors")
-
-
-def test_load_model_refuses_extra_layers_and_ambiguous_wrapper(tmp_path: Path) -> None:
-    jinhollow.save_model(INITIAL, model_file := tmp_path / "model.safetensors")
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"5\.weight"):
-        jinhollow.load_model(Job().model.append(nn.Linear(32, 32)), model_file)
-    jinhollow.load_model(Job().model.append(nn.Linear(32, 32).requires_grad_(False)), model_file)
-    with pytest.raises(jinhollow.ModelMismatchError):
-        jinhollow.load_model(nn.ModuleDict({"first": Job().model, "second": Job().model}), model_file)
-
-
-@pytest.mark.parametrize("is_copy_first", [False, True])
-def test_mixed_swap_that_ends_with_earlier_step_is_found(
-    start_network: StartNetwork, tmp_path: Path, is_copy_first: bool
-) -> None:
-    job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    job.run_steps(20)
-    saved = copy.deepcopy(job.model)
-    job.run_steps(1)
-    copy_data(saved[2:], job.model[2:], tmp_path)  # Only the first layer is outdated.
-    (copy_data if is_copy_first else load_module_state)(job.model, INITIAL, tmp_path)
-    (load_module_state if is_copy_first else copy_data)(job.model, saved, tmp_path)
-    job.run_steps(1)
-    lab.abort()
+    lab = job.open_lab(client)
+    matrix[:, 64:] = 1
     assert lab.has_certified_weights
+    matrix[:, :64] = 1
+    assert not lab.has_certified_weights
+    lab.abort()
 
 
-@pytest.mark.parametrize("dimension", [0, 1])
-def test_normalization_after_load_keeps_progress(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, dimension: int
-) -> None:
-    def normalize_matrices(model: nn.Module) -> None:
-        for layer in model[::2]:
-            layer.bias.requires_grad_(False)
-            layer.weight.data.div_(layer.weight.data.norm(dim=dimension, keepdim=True))
-
-    def train_lab(client: jinhollow.Client, seed: int) -> None:
-        job = Job(seed)
-        normalize_matrices(job.model)
-        lab = job.open_lab(client, steps_per_round=200, overlap=True)
-        while lab.published_round < 2:
-            job.run_steps(1)
-            normalize_matrices(job.model)
-        lab.abort()
-
-    normalize_matrices(initial := copy.deepcopy(INITIAL))
-    run_labs(start_network(initial), train_lab)
-    assert "overwritten" not in caplog.text
-
-
-def test_embedding_with_max_norm_keeps_progress(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:
+def test_embedding_with_max_norm_keeps_progress(start_network: StartNetwork) -> None:
     model = nn.Embedding(100, 128, max_norm=1)
     optimizer = torch.optim.SGD(model.parameters())
     lab = jinhollow.Lab(model, optimizer, client=start_network(model)[0].create_client())
@@ -494,43 +419,15 @@ def test_embedding_with_max_norm_keeps_progress(start_network: StartNetwork, cap
         model(index).sum().backward()
         optimizer.step()
     lab.abort()
-    assert "overwritten" not in caplog.text
-
-
-def test_changed_frozen_buffer_is_reported(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job, model_file = Job(), tmp_path / "initial.safetensors"
-    for name in ("codebook", "table"):
-        job.model.register_buffer(name, torch.ones(1024, 32))
-    jinhollow.save_model(job.model, model_file, include_frozen=True)
-    with job.open_lab(start_network(model_file)[0].create_client(), close_timeout=0):
-        job.model.codebook.mul_(2)
-        job.run_steps(1)
-    assert "training changes 1 buffers, such as 'codebook'" in caplog.text
-
-
-@pytest.mark.parametrize(("threshold", "is_overwrite"), [(0.02, False), (torch.inf, True)])
-def test_pruning_with_rescaling_is_overwrite_only_if_no_value_remains(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, threshold: float, is_overwrite: bool
-) -> None:
-    job = Job()
-    lab = job.open_lab(start_network(INITIAL)[0].create_client())
-    job.run_steps(10)
-    for parameter in job.model.parameters():
-        parameter.data.mul_(2 * (parameter.abs() > threshold))
-    job.run_steps(2)
-    lab.abort()
-    assert ("overwritten" in caplog.text) == is_overwrite
+    assert model.weight.norm(dim=1).max() < 1.1
 
 
 def test_frozen_integer_and_boolean_tensors_are_distributed(start_network: StartNetwork, tmp_path: Path) -> None:
-    founder, job, reader, path = Job(), Job(), Job(), tmp_path / "initial.safetensors"
+    founder, job, reader = Job(), Job(), Job()
     for model in (founder.model, job.model, reader.model):
         model.register_buffer("mask", torch.rand(256) < 0.5)
         model.permutation = nn.Parameter(torch.randperm(256), requires_grad=False)
-    jinhollow.save_model(founder.model, path, include_frozen=True)
-    client = start_network(path)[0].create_client()
+    client = start_network(founder.model)[0].create_client()
     with job.open_lab(client, close_timeout=0):
         job.run_steps(1)
     assert client.get_status().published
@@ -540,102 +437,11 @@ def test_frozen_integer_and_boolean_tensors_are_distributed(start_network: Start
         assert torch.equal(model.mask, founder.model.mask) and torch.equal(model.permutation, founder.model.permutation)
 
 
-def test_inexact_conversion_of_integer_tensor_is_refused(tmp_path: Path) -> None:
-    model, path = nn.Linear(2, 2), tmp_path / "model.safetensors"
-    model.register_buffer("seeds", torch.tensor([0.5]).repeat(1 << 15))
-    jinhollow.save_model(model, path, include_frozen=True)
-    model.seeds = torch.full([1 << 15], 2**24 + 1)
-    with pytest.raises(jinhollow.ModelMismatchError, match="'seeds'"):
-        jinhollow.load_model(model, path)
-    with pytest.raises(ValueError, match="'seeds'"):
-        jinhollow.save_model(model, path, include_frozen=True)
-
-
-def test_trainable_parameter_without_elements_is_ignored(start_network: StartNetwork) -> None:
+def test_trainable_parameter_without_elements_is_ignored(client: jinhollow.Client) -> None:
     job = Job()
     job.model.empty = nn.Parameter(torch.empty(0))
     job.optimizer.add_param_group({"params": [job.model.empty]})
-    job.open_lab(start_network(INITIAL)[0].create_client()).abort()
-
-
-def test_changed_frozen_parameter_is_reported(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job, model_file = Job(), tmp_path / "initial.safetensors"
-    for name in ("average", "table"):
-        job.model.register_parameter(name, nn.Parameter(torch.ones(32), requires_grad=False))
-    jinhollow.save_model(job.model, model_file, include_frozen=True)
-    with job.open_lab(start_network(model_file)[0].create_client(), close_timeout=0):
-        job.run_steps(2)
-        job.model.average.lerp_(job.model[4].bias.detach(), 0.01)
-        job.run_steps(1)
-    assert "training changes 1 parameters, such as 'average'" in caplog.text
-
-
-def test_integer_counter_stays_local_and_changed_mask_is_reported(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job, model_file = Job(), tmp_path / "initial.safetensors"
-    job.model.register_buffer("counter", torch.tensor([0]))
-    for name in ("mask", "table"):
-        job.model.register_buffer(name, torch.tensor([True, False]))
-    jinhollow.save_model(job.model, model_file, include_frozen=True)
-    job.model.counter.fill_(20)
-    with job.open_lab(start_network(model_file)[0].create_client(), close_timeout=0):
-        job.model.mask.logical_not_()
-        job.run_steps(1)
-    assert job.model.counter == 20 and "'counter' stays each lab's own" in caplog.text
-    assert "training changes 1 buffers, such as 'mask'" in caplog.text
-
-
-@pytest.mark.parametrize("dtype", [torch.bool, torch.float32])
-def test_change_of_frozen_tensor_after_first_update_logs_warning(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, dtype: torch.dtype
-) -> None:
-    def create_job(seed: int) -> Job:
-        job = Job(seed)
-        job.model.mask = nn.Parameter(torch.ones(32, dtype=dtype), requires_grad=False)
-        return job
-
-    def train_lab(client: jinhollow.Client, seed: int) -> None:
-        job = create_job(seed)
-        with job.open_lab(client, steps_per_round=1):
-            job.run_steps(1)
-            job.model.mask[16:] = seed > 0
-            job.run_steps(2)
-
-    jinhollow.save_model(create_job(0).model, path := tmp_path / "initial.safetensors", include_frozen=True)
-    run_labs(start_network(path), train_lab)
-    assert caplog.text.count("such as 'mask'") == 1
-
-
-@pytest.mark.parametrize("deletes_attribute", [False, True])
-def test_removed_boolean_buffer_logs_warning(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, deletes_attribute: bool
-) -> None:
-    job = Job(0)
-    job.model.register_buffer("mask", torch.arange(32) < 16)
-    jinhollow.save_model(job.model, path := tmp_path / "initial.safetensors", include_frozen=True)
-    client = start_network(path)[0].create_client()
-    with job.open_lab(client, close_timeout=0):
-        job.model.register_buffer("mask", None)
-        if deletes_attribute:
-            del job.model.mask
-        job.run_steps(1)
-    assert client.get_status().published
-    assert caplog.text.count("such as 'mask'") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: Lab loads every frozen tensor")
-def test_pruned_frozen_mask_is_kept_or_reported_after_restart(
-    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    job = Job()
-    job.model.register_buffer("mask", torch.ones(32, dtype=torch.bool))
-    jinhollow.save_model(job.model, path := tmp_path / "initial.safetensors", include_frozen=True)
-    job.model.mask[16:] = False  # As the restarted trainer loads it from its own checkpoint.
-    job.open_lab(start_network(path)[0].create_client()).abort()
-    assert not job.model.mask.all() or "'mask'" in caplog.text
+    job.open_lab(client).abort()
 
 
 def test_buffer_that_is_assigned_in_inference_mode_is_loaded(start_network: StartNetwork, tmp_path: Path) -> None:

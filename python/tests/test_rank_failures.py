@@ -4,6 +4,7 @@ import copy
 import datetime
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import safetensors.torch
@@ -17,7 +18,8 @@ from torch.distributed import fsdp
 
 import jinhollow
 from jinhollow.control import ControlGroup, select_nccl_interfaces
-from jinhollow.exchange import HostWeights
+from jinhollow.declarations import DeclaredTensors
+from jinhollow.replicas import Block
 
 
 def create_job() -> Job:
@@ -45,11 +47,23 @@ def run_cases() -> jinhollow.Shard:
     for evaluate in (fail_on_rank_zero, fail_on_rank_one):
         with pytest.raises(Exception, match="injected"):
             create_job().open_lab(None, evaluate=evaluate)
-    for name in ("load_tensor", "copy_to_snapshot", "check_snapshot"):
-        with pytest.MonkeyPatch.context() as patch, pytest.raises(Exception, match="injected"):
-            patch.setattr(HostWeights, name, fail_on_rank_zero)
-            with (job := create_job()).open_lab(None, steps_per_round=2):
+    for owner, name, fail in [
+        (Block, "select_values", fail_on_rank_zero),
+        (DeclaredTensors, "check_module", fail_on_rank_one),
+    ]:
+        lab = (job := create_job()).open_lab(None, steps_per_round=2)
+        with mock.patch.object(owner, name, fail):
+            with pytest.raises(Exception, match="injected"), lab:
                 job.run_steps(2)
+            with pytest.raises(Exception, match="injected"):
+                create_job().open_lab(None)
+    with (
+        pytest.raises(jinhollow.ModelMismatchError, match=r"'2\.bias' was changed"),
+        (job := create_job()).open_lab(None),
+    ):
+        job.run_steps(1)
+        job.model.module[2].bias.data[5] += distributed.get_rank()
+        job.run_steps(1)
 
     model, losses = fsdp.fully_shard(copy.deepcopy(INITIAL), mesh=distributed.init_device_mesh("cpu", (2,))), []
     optimizer = torch.optim.Adam(model.parameters())

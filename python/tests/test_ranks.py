@@ -60,9 +60,9 @@ def describe_mismatch(mode: str) -> str:
     return raised.exconly()
 
 
-def test_failure_of_rank_zero_stops_other_ranks(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
+def test_every_rank_reports_mismatch(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
     with start_ranks(start_network(nn.Linear(64, 64))[0], tmp_path, 2, describe_mismatch, mode) as wait_for_ranks:
-        assert "the jinhollow.Lab of rank 0 failed" in wait_for_ranks()[1]
+        assert len(set(wait_for_ranks())) == 1
 
 
 def train_until_end(trainer: Trainer) -> torch.Tensor:

@@ -396,8 +396,9 @@ def test_source_of_load(
     [
         ("fault", Source.BACKUP),
         ("refusal fault", Source.BACKUP),
-        ("fault refusal fault", Source.BASE),
-        ("fault fault backup fault", Source.BACKUP),
+        ("fault fault fault refusal fault refusal fault", Source.BACKUP),
+        ("fault refusal refusal refusal", Source.BASE),
+        ("refusal refusal backup refusal", Source.BACKUP),
         ("move fault", Source.BASE),
         ("rollback", Source.BASE),
         ("close", Source.OWN),

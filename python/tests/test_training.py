@@ -130,6 +130,8 @@ def test_loaded_checkpoint_is_not_published(start_network: StartNetwork, load_st
         trainer.run_steps(load_step)
         if seed == 0:
             trainer.model.load_state_dict(create_model().state_dict())
+            with pytest.raises(jinhollow.ModelMismatchError, match="load a checkpoint before creating Lab"):
+                trainer.run_steps(1)
         trainer.run_steps(1)
         base = flatten_weights(get_weights(client, trainer.lab.round - 1))
         assert (flatten_weights(trainer.model) - base).abs().max() < 0.01

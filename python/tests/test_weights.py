@@ -1,8 +1,10 @@
 import http.client
 import io
 import json
+import re
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 import safetensors.torch
@@ -13,8 +15,23 @@ from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import jinhollow
-from jinhollow.encoding import read_tensors
-from jinhollow.weights import ModelBinding
+from jinhollow.binding import ModelBinding
+from jinhollow.declarations import DeclaredTensors, Manifest, merge_declarations
+from jinhollow.encoding import read_shapes, read_tensors
+from jinhollow.tensors import Tensors
+
+pytestmark = pytest.mark.quick
+
+
+def bind_model(model: nn.Module, shapes: dict[str, Any], ties: dict[str, str] | None = None) -> ModelBinding:
+    manifest = Manifest({name: list(shape) for name, shape in shapes.items()}).add_ties(ties or {})
+    declaration = merge_declarations(manifest, [DeclaredTensors(model, manifest).declaration], [])
+    return ModelBinding(declaration)
+
+
+def read_base(binding: ModelBinding, weights: Tensors) -> Tensors:
+    stream = io.BytesIO(safetensors.torch.save(weights))
+    return binding.read_base(stream, read_shapes(stream), binding.allocate_base())
 
 
 def encode_update(binding: ModelBinding, base: dict[str, torch.Tensor], snapshot: dict[str, torch.Tensor]) -> bytes:
@@ -34,13 +51,13 @@ def test_truncated_download_is_connection_error() -> None:
     ("shapes", "expected"),
     [
         ({"weight": [2, 4], "bias": [2]}, "'weight' has shape [2, 4] in the network and shape [2, 3] in the module"),
-        ({"weight": [2, 3]}, "trainable tensor 'bias' has shape [2] in the module and is not in the network"),
+        ({"weight": [2, 3]}, "tensor 'bias' is in the module, but not in the network"),
         ({"weight": [2, 3], "bias": [2], "gain": [5]}, "'gain' has shape [5] in the network and is not in the module"),
     ],
 )
 def test_mismatch_names_tensor_and_shapes(shapes: dict[str, list[int]], expected: str) -> None:
     with pytest.raises(jinhollow.ModelMismatchError) as raised:
-        ModelBinding(nn.Linear(3, 2), shapes)
+        bind_model(nn.Linear(3, 2), shapes)
     assert expected in str(raised.value)
 
 
@@ -48,9 +65,9 @@ def test_mismatch_names_tensor_and_shapes(shapes: dict[str, list[int]], expected
 def test_tied_weight_is_bound_under_any_of_its_names(names: list[str]) -> None:
     model = nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 4, bias=False))
     model[1].weight = model[0].weight
-    binding = ModelBinding(model, dict.fromkeys(names, (4, 2)))
-    base = binding.convert_weights({name: torch.ones(4, 2) for name in names}, binding.shared)
-    snapshot = {"0.weight": torch.full((4, 2), 2.0)}
+    binding = bind_model(model, dict.fromkeys(names, (4, 2)), dict.fromkeys(names[1:], names[0]))
+    base = read_base(binding, {name: torch.ones(4, 2) for name in names})
+    snapshot = {names[0]: torch.full((4, 2), 2.0)}
     assert list(base) == list(snapshot)
 
     update = safetensors.torch.load(encode_update(binding, base, snapshot))
@@ -60,25 +77,18 @@ def test_tied_weight_is_bound_under_any_of_its_names(names: list[str]) -> None:
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float64])
 def test_update_of_untrained_model_contains_no_rounding_error(dtype: torch.dtype) -> None:
-    binding = ModelBinding(nn.Linear(8, 8, bias=False, dtype=dtype), {"weight": [8, 8]})
+    binding = bind_model(nn.Linear(8, 8, bias=False, dtype=dtype), {"weight": [8, 8]})
     weight = torch.randn(8, 8)
-    base, snapshot = binding.convert_weights({"weight": weight}, binding.shared), {"weight": weight.to(dtype)}
+    base, snapshot = read_base(binding, {"weight": weight}), {"weight": weight.to(dtype)}
 
     update = safetensors.torch.load(encode_update(binding, base, snapshot))["weight"]
     assert update.dtype == torch.float32
     assert not update.any()
 
 
-def test_tie_of_independent_tensors_with_common_mean_is_refused() -> None:
-    norm = nn.LayerNorm(64, bias=False)
-    binding = ModelBinding(nn.Sequential(norm, norm), {"0.weight": [64], "1.weight": [64]})
-    with pytest.raises(jinhollow.ModelMismatchError, match="differ in the network"):
-        binding.check_ties({name: 1 + 0.05 * torch.randn(64) for name in ("0.weight", "1.weight")})
-
-
 def test_channels_last_parameters_are_encoded_row_major() -> None:
     model = nn.Conv2d(3, 4, 2, bias=False).to(memory_format=torch.channels_last)
-    binding = ModelBinding(model, {"weight": [4, 3, 2, 2]})
+    binding = bind_model(model, {"weight": [4, 3, 2, 2]})
     snapshot = binding.allocate_snapshot()
     snapshot["weight"].copy_(model.weight.detach())
 
@@ -106,14 +116,15 @@ def test_converted_checkpoint_is_loaded_and_published_under_its_own_names(tmp_pa
 
     weights = safetensors.torch.load_file(tmp_path / "model.safetensors")
     assert set(weights) != set(loaded.state_dict())
-    binding = ModelBinding(loaded, {name: tensor.shape for name, tensor in weights.items()})
-    update = encode_update(binding, binding.convert_weights(weights, binding.shared), binding.allocate_snapshot())
+    binding = bind_model(loaded, {name: tensor.shape for name, tensor in weights.items()})
+    zeros = {key: tensor.zero_() for key, tensor in binding.allocate_snapshot().items()}
+    update = encode_update(binding, read_base(binding, weights), zeros)
     torch.testing.assert_close(safetensors.torch.load(update), weights, rtol=0, atol=0)
 
 
 def test_module_with_more_experts_than_network_is_refused(tmp_path: Path) -> None:
     create_language_model("mixtral", num_local_experts=3).save_pretrained(tmp_path)
-    with pytest.raises(jinhollow.ModelMismatchError, match=r"down_proj' has shape \[4, .* only 6048 of its elements"):
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"down_proj' has shape \[4, .* only 6048 elements"):
         jinhollow.load_model(create_language_model("mixtral", num_local_experts=4), tmp_path / "model.safetensors")
 
 
@@ -137,10 +148,78 @@ def test_saved_model_marks_buffers_and_frozen_tensors(tmp_path: Path) -> None:
         with safetensors.safe_open(path, "pt") as file:
             return dict.fromkeys(file.keys(), "") | json.loads(file.metadata()["jinhollow_kinds"])
 
-    expected = {"weight": "", "average": "averaged"}
-    assert save_kinds() == expected
-    expected |= {"codebook": "averaged", "table": "frozen", "bias": "frozen"}
-    assert save_kinds(averaged=["codebook"], include_frozen=True) == expected
+    model.tied = model.weight
+    expected = {"weight": "", "tied": "alias", "average": "averaged", "mask": "local"}
+    assert save_kinds() == expected | dict.fromkeys(["codebook", "table", "bias"], "frozen")
+    assert save_kinds(include_frozen=False) == expected | dict.fromkeys(["codebook", "table", "bias"], "local")
+    expected |= {"codebook": "averaged", "table": "local", "bias": "frozen"}
+    assert save_kinds(averaged=["codebook"], local=["t?ble"]) == expected
+
+
+def create_layers(layer_count: int) -> nn.Sequential:
+    return nn.Sequential(*(nn.Linear(2, 2) for _ in range(layer_count)))
+
+
+def create_pair(is_first_trained: bool) -> nn.Module:
+    return nn.ModuleDict({"first": create_layers(2).requires_grad_(is_first_trained), "second": create_layers(2)})
+
+
+def create_layers_with_buffer(*, persistent: bool) -> nn.Module:
+    model = create_layers(2)
+    model.register_buffer("table", torch.ones(2), persistent=persistent)
+    return model
+
+
+@pytest.mark.parametrize(
+    ("model", "local", "expected_error"),
+    [
+        (create_layers(3), [], "local=['2.bias', '2.weight']"),
+        (create_layers(3).requires_grad_(False), [], "local=['2.bias', '2.weight']"),
+        (create_layers(3), ["2"], None),
+        (create_layers(3), ["2.weight"], "local=['2.bias']"),
+        (create_layers(3), ["*.bias", "2.*"], "'0.bias' is trained in this run, so local must not match it"),
+        (create_layers(1), [], "'1.bias' has shape [2] in the network and is not in the module"),
+        (create_layers(1), ["1"], None),
+        (create_layers_with_buffer(persistent=True), [], "local=['table']"),
+        (create_layers_with_buffer(persistent=False), [], None),
+        (create_pair(is_first_trained=False), [], "tensor 'first.0.bias' is in the module"),
+        (create_pair(is_first_trained=True), [], "tensor 'second.0.bias' is in the module"),
+        (create_pair(is_first_trained=True), ["first"], None),
+        (nn.ModuleDict({"model": create_layers(2), "teacher": create_layers(9)}), ["teacher"], None),
+        (nn.ModuleDict({"model": create_layers(2), "head": nn.Sequential(create_layers(9))}), [], "['head.*.*.bias', "),
+    ],
+)
+def test_every_tensor_is_declared(
+    tmp_path: Path, model: nn.Module, local: list[str], expected_error: str | None
+) -> None:
+    jinhollow.save_model(saved := create_layers(2), path := tmp_path / "model.safetensors")
+    if expected_error:
+        with pytest.raises(jinhollow.ModelMismatchError, match=re.escape(expected_error)):
+            jinhollow.load_model(model, path, local=local)
+    else:
+        jinhollow.load_model(model, path, local=local)
+        loaded_names = [name for name, tensor in model.named_parameters() if torch.equal(tensor, saved[0].weight)]
+        assert len(loaded_names) == 1 and not loaded_names[0].startswith(tuple(local))
+
+
+def test_invalid_declarations_are_refused(tmp_path: Path) -> None:
+    jinhollow.save_model(model := create_layers(2), path := tmp_path / "model.safetensors")
+    with pytest.raises(TypeError, match="expected a list"):
+        jinhollow.load_model(model, path, local="head")
+    for ties in ({"0.bias": "unknown"}, {"0.bias": "1.bias", "1.bias": "0.bias"}):
+        with pytest.raises(ValueError, match="ties maps"):
+            jinhollow.load_model(model, path, ties=ties)
+
+
+def test_inexact_conversion_of_integer_tensor_is_refused(tmp_path: Path) -> None:
+    model, path = nn.Linear(2, 2), tmp_path / "model.safetensors"
+    model.register_buffer("seeds", torch.tensor([0.5]).repeat(1 << 15))
+    jinhollow.save_model(model, path)
+    model.seeds = torch.full([1 << 15], 2**24 + 1)
+    with pytest.raises(jinhollow.ModelMismatchError, match="'seeds'"):
+        jinhollow.load_model(model, path)
+    with pytest.raises(ValueError, match="'seeds'"):
+        jinhollow.save_model(model, path)
 
 
 @pytest.mark.parametrize("is_created_in_inference_mode", [False, True])

@@ -5,17 +5,13 @@ import os
 import ssl
 import urllib.error
 import urllib.request
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, fields
 from http.client import HTTPException, HTTPResponse
 from typing import Any, cast
 
-from jinhollow.encoding import (
-    EncodedUpdate,
-    iterate_momenta,
-    read_tensors,
-)
+from jinhollow.encoding import EncodedUpdate, read_tensors
 from jinhollow.errors import ApiError
 from jinhollow.tensors import Tensors
 
@@ -128,19 +124,6 @@ class Client:
     def open_model(self, round_number: int, wait: float = 0) -> AbstractContextManager[HTTPResponse]:
         """Return the result of get_model as a stream."""
         return self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait)
-
-    def _get_initial_momenta(self, shapes: Mapping[str, Sequence[int]], names: Collection[str], wait: float) -> Tensors:
-        """Return the outer momenta of `names` in model 0, or no tensor unless a checkpoint has founded the run.
-
-        `shapes` has all tensors, in the order of the genesis file.
-        """
-        momenta, has_momentum = {}, False
-        with self._open("GET", f"/v1/checkpoints/0?wait={wait:f}s", None, wait) as response:
-            for name, values in iterate_momenta(response, shapes):
-                has_momentum = has_momentum or bool(values.any())
-                if name in names:
-                    momenta[name] = values
-        return momenta if has_momentum else {}
 
     def get_contributions(self, round_number: int) -> Any:
         """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""

@@ -34,15 +34,18 @@ def select_nccl_interfaces(names: Sequence[str], setting: str) -> list[str]:
 def _connect_gloo(group: Any, store: Any) -> Any:
     """Return a Gloo backend with the ranks and the timeout of `group`."""
     gloo: Any = distributed.ProcessGroupGloo
-    options = gloo._Options()
-    options._timeout = group._get_backend(group._device_types[0]).options._timeout
-    if "nccl" in distributed.get_backend(group) and "GLOO_SOCKET_IFNAME" not in os.environ:
+    backend_name, timeout = distributed.get_backend(group), distributed.default_pg_timeout
+    if "nccl" in backend_name or "gloo" in backend_name:  # Others, such as MPI, have no options.
+        timeout = group._get_backend(group._device_types[0]).options._timeout
+    if "nccl" in backend_name and "GLOO_SOCKET_IFNAME" not in os.environ:
         # Gloo's default is the address of the host's name, which other hosts may be unable to reach, as on Debian.
-        names = [name for _, name in socket.if_nameindex()]
+        options, names = gloo._Options(), [name for _, name in socket.if_nameindex()]
         for name in select_nccl_interfaces(names, os.environ.get("NCCL_SOCKET_IFNAME", "")):
             with suppress(RuntimeError):  # The interface has no address.
-                options._devices = options._devices or [gloo.create_device(interface=name)]
-    return gloo(store, group.rank(), group.size(), options if options._devices else options._timeout)
+                options._timeout, options._devices = timeout, options._devices or [gloo.create_device(interface=name)]
+        if options._devices:
+            return gloo(store, group.rank(), group.size(), options)
+    return gloo(store, group.rank(), group.size(), timeout)
 
 
 class ControlGroup:

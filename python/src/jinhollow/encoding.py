@@ -98,39 +98,6 @@ def read_shapes(stream: io.BufferedIOBase) -> dict[str, list[int]]:
     return {name: header[name]["shape"] for name in sorted(header, key=lambda name: header[name]["data_offsets"])}
 
 
-def read_checkpoint_version(stream: io.BufferedIOBase) -> int:
-    """Read a checkpoint file up to its weights, and return the checkpoint's version. See docs/protocol.md."""
-    description_length = int.from_bytes(_fill_buffer(stream, memoryview(bytearray(12)))[8:], "little")
-    header = _fill_buffer(stream, memoryview(bytearray(description_length + 64)))[description_length:]
-    return int.from_bytes(header[4:8], "little")
-
-
-def iterate_momenta(
-    stream: io.BufferedIOBase, shapes: Mapping[str, Sequence[int]]
-) -> Iterator[tuple[str, torch.Tensor]]:
-    """Yield the name and the outer momentum of each tensor of a checkpoint file, or nothing for an unknown version."""
-    version = read_checkpoint_version(stream)
-    if version == 2:
-        for _ in iterate_data(stream, shapes):  # The weights precede the momenta.
-            pass
-        for name, shape in shapes.items():
-            yield name, read_values(stream, shape)
-    elif version == 1:  # internal/model/version1.go describes the fixed-point layout.
-        block_count = (sum(torch.Size(shape).numel() for shape in shapes.values()) + 63) // 64
-        _fill_buffer(stream, memoryview(bytearray(512)))  # The reference norms.
-        shifts = torch.empty((block_count + 63) // 64 * 64, dtype=torch.uint8, device="cpu")
-        _fill_buffer(stream, _view_bytes(shifts))
-        for _ in iterate_data(stream, {"weights": [block_count, 64]}):
-            pass
-        start = 0
-        for name, shape in shapes.items():
-            values = read_values(stream, shape).view(torch.int32)
-            end = start + values.numel()
-            scales = (shifts[start // 64 : (end + 63) // 64].float() - 27).exp2().repeat_interleave(64)
-            yield name, values * scales[start % 64 :][: values.numel()].view(values.shape)
-            start = end
-
-
 def read_values(stream: io.BufferedIOBase, shape: Sequence[int]) -> torch.Tensor:
     """Read the next values of a file."""
     return fill_values(stream, torch.empty(shape, dtype=torch.float32, device="cpu"))

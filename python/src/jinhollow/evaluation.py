@@ -8,14 +8,12 @@ import torch
 from torch import nn
 
 from jinhollow.errors import UnsupportedError
-from jinhollow.monitor import WeightSample
-from jinhollow.tensors import TensorReference
+from jinhollow.monitor import Checksums
+from jinhollow.tensors import Tensors
 
 
 @contextmanager
-def enter_evaluation_mode(
-    model: nn.Module, restored: Sequence[TensorReference], others: Sequence[TensorReference]
-) -> Iterator[None]:
+def enter_evaluation_mode(model: nn.Module, restored: Tensors, others: Tensors) -> Iterator[None]:
     """Turn off training mode and gradients. After the block, the caller overwrites the tensors `restored`."""
     flags = {
         (module, name): value
@@ -23,7 +21,7 @@ def enter_evaluation_mode(
         for name, value in (vars(module) | {"training": module.training}).items()  # A compiled module has a property.
         if isinstance(value, bool)
     }
-    restored_sample, other_sample = WeightSample(restored), WeightSample([one for one in others if not one.is_buffer])
+    restored_checksums, other_checksums = Checksums(restored), Checksums(others)
     try:
         with torch.no_grad():
             model.eval()
@@ -32,12 +30,12 @@ def enter_evaluation_mode(
         model.train(flags[model, "training"])  # A module may drop a cache or unmerge weights there.
         # A module that converts its weights in an evaluation, as RWKV does, records that in a flag.
         changed = {key: value for key, value in flags.items() if getattr(*key, value) is not value}
-        is_converted = any(name != "training" for _, name in changed) and not restored_sample.is_unchanged()
+        is_converted = any(name != "training" for _, name in changed) and restored_checksums.compare_tensors(restored)
         for (module, name), value in changed.items():
             if is_converted or name == "training":
                 setattr(module, name, value)
-    if is_converted and not other_sample.is_unchanged():
-        raise UnsupportedError("evaluate has changed both shared and local parameters; evaluate a copy of the model")
+    if is_converted and (key := other_checksums.compare_tensors(others)):
+        raise UnsupportedError(f"evaluate has changed both shared tensors and {key!r}; evaluate a copy of the model")
 
 
 def find_rescaling_modules(model: nn.Module) -> list[Any]:

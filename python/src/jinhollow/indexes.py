@@ -40,11 +40,11 @@ def compress_mask(mask: torch.Tensor) -> Indexes:
     return selection if flattened[selection].all() else flattened
 
 
-def count_elements(tensor: torch.Tensor, indexes: Indexes | None) -> int:
-    """Return the number of elements of `tensor` that a result of compress_indexes selects. None selects all."""
+def count_elements(shape: torch.Size, indexes: Indexes | None) -> int:
+    """Return the number of elements of a tensor that a result of compress_indexes selects. None selects all."""
     if isinstance(indexes, StridedIndexes):
         return prod(indexes.shape)
-    return (indexes if isinstance(indexes, torch.Tensor) else tensor).numel()
+    return (indexes if isinstance(indexes, torch.Tensor) else shape).numel()
 
 
 def read_elements(tensor: torch.Tensor, indexes: Indexes) -> torch.Tensor:

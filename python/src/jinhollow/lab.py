@@ -4,8 +4,8 @@ import atexit
 import enum
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from types import TracebackType
@@ -18,8 +18,9 @@ from torch.utils.hooks import RemovableHandle
 from jinhollow.client import Client
 from jinhollow.dataset import RoundDataset
 from jinhollow.errors import LabRemovedError, RunEndedError
-from jinhollow.exchange import Load, WeightExchange
+from jinhollow.exchange import Load, ModelOptions, WeightExchange
 from jinhollow.leader import Leader
+from jinhollow.masters import MasterLookup
 from jinhollow.messages import RoundResult
 from jinhollow.optimizers import Optimizers
 from jinhollow.replicas import Replicas
@@ -85,9 +86,13 @@ class Lab:
     optimizer's state stays local.
 
     Args:
-        model: Any module on any device. In a distributed job, construct a Lab on every rank; only rank 0 calls the
-            node, and its exceptions are raised on every rank.
+        model: Any module on any device, or this rank's pipeline stages. In a distributed job, construct a Lab on every
+            rank; only rank 0 calls the node, and its exceptions are raised on every rank.
         optimizer: The optimizer whose steps are counted, or several in the order of their steps.
+        local: The tensors and modules that are this lab's own, and are neither loaded nor published. A name may have
+            wildcards.
+        ties: By the name of each copy, the tensor that the module uses for it, if the genesis file lists both.
+        master_weights: Returns the optimizer's copy of a parameter, or None. Each load then also sets that copy.
         steps_per_round: Publish after this many steps, or at the deadline if that comes first. None trains until the
             deadline.
         overlap: Keep training while a round synchronizes, and rebase that progress onto the next model. False blocks
@@ -113,9 +118,12 @@ class Lab:
 
     def __init__(
         self,
-        model: nn.Module,
+        model: nn.Module | Sequence[nn.Module],
         optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer],
         *,
+        local: Collection[str] = (),
+        ties: Mapping[str, str] | None = None,
+        master_weights: MasterLookup | None = None,
         steps_per_round: int | None = None,
         overlap: bool | None = None,
         evaluate: Callable[[nn.Module, int], Evaluation] | None = None,
@@ -139,12 +147,12 @@ class Lab:
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
         self._has_loaded_certified_weights = False
-        self._model, self._evaluate, self._log_metrics, self._dataset = model, evaluate, log_metrics, dataset
+        self._evaluate, self._log_metrics, self._dataset = evaluate, log_metrics, dataset
         self._schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         self._loaded_round = self._logged_result_count = 0
         self._replicas = replicas = Replicas(model, process_group)
-        self._control = replicas.control
-        self._optimizers = Optimizers(model, optimizer)
+        self._control, self._model = replicas.control, replicas.model
+        self._optimizers = Optimizers(self._model, optimizer)
         self._timings: dict[int, Timings] = {}
         self._loss_sum: torch.Tensor | float = 0.0
         self._loss_count = 0
@@ -157,9 +165,8 @@ class Lab:
         watcher.add_owner(self, GRACE_SECONDS if replicas.is_complete else _SHARDED_INTERRUPT_SECONDS)
         try:
             waiter = wait_until_current(self._control, client)
-            self._exchange = WeightExchange(
-                model, self._optimizers, replicas, waiter, self._invalidate_weights, recipe, model_directory
-            )
+            model_options = ModelOptions(local, ties or {}, master_weights, recipe, model_directory)
+            self._exchange = WeightExchange(self._optimizers, replicas, waiter, self._invalidate_weights, model_options)
             if waiter and self._exchange.host:
                 options = Options(
                     steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
@@ -174,7 +181,9 @@ class Lab:
         atexit.register(self._close_after_signal)
         self._hooks += self._exchange.register_hooks()
         on_divergence = partial(self._invalidate_weights, "GradScaler finds an overflow at every scale")
-        self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, on_divergence)
+        self._hooks += self._optimizers.register_hooks(
+            self._begin_step, self._end_step, on_divergence, observes_forward=not replicas.is_pipeline
+        )
 
     @property
     def has_certified_weights(self) -> bool:
@@ -200,10 +209,17 @@ class Lab:
         """Show `loss` as the held-out loss of the last certified model. It must not be that of local weights."""
         self._report_loss(self.round - 1, validation_loss=float(loss))
 
+    def edit_weights(self) -> AbstractContextManager[None]:
+        """Return a block without gradients in which the loop may change the trained weights, as to clamp or prune them.
+
+        The change is part of the next update. Anywhere else outside a step, it raises ModelMismatchError.
+        """
+        return self._exchange.edit_weights()
+
     def run_step(self, step: Callable[[], object]) -> None:
         """Call `step` and count it as one optimizer step. It is for a step that runs no hooks, as in a CUDA graph."""
         self._begin_step()
-        self._activity = _Activity.RUN_STEP
+        self._activity, self._optimizers.is_in_graph = _Activity.RUN_STEP, True
         try:
             step()
         finally:

@@ -5,7 +5,7 @@ import time
 from jinhollow.backup import WeightBackup
 from jinhollow.exchange import HostWeights, Load
 from jinhollow.reporter import logger
-from jinhollow.schedule import Action, Options, Phase, Schedule
+from jinhollow.schedule import Action, Options, Schedule
 from jinhollow.synchronizer import Synchronizer
 from jinhollow.tensors import Tensors, is_finite
 from jinhollow.waiter import NodeWaiter
@@ -85,7 +85,6 @@ class Leader:
             origin=origins.get(source),
             backup=self._backup if source == Source.BACKUP else None,
             follows_refusal=self.schedule.follows_refusal,
-            is_closing=self.schedule.phase not in (Phase.TRAINING, Phase.ENDING),
         )
 
     def end_load(self) -> None:

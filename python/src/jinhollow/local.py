@@ -1,4 +1,4 @@
-"""Recovers the parameters that the network omits, and their optimizers, from a divergence."""
+"""Recovers the local tensors, and the optimizers of local parameters, from a divergence."""
 
 import functools
 import math
@@ -11,7 +11,9 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
+from jinhollow.control import ControlGroup
 from jinhollow.optimizers import reset_optimizer_state
+from jinhollow.reporter import logger
 from jinhollow.tensors import References, get_local_shard, is_finite, supports_arithmetic
 
 # A parameter has grown if its largest magnitude exceeds both this multiple of a backup's, and a minimum.
@@ -34,20 +36,27 @@ def _register_global_hook() -> None:
 
 
 def _compute_max_magnitude(tensor: torch.Tensor) -> float:
-    shard = get_local_shard(tensor.detach())
+    shard = get_local_shard(tensor).detach()
     return float(torch.linalg.vector_norm(shard, math.inf)) if shard.numel() and supports_arithmetic(shard) else 0
 
 
-class LocalParameters:
-    """Host copies of this rank's part of the trainable parameters in `references`, from the last two backups."""
+class LocalTensors:
+    """Host copies of this rank's part of the local buffers and trainable parameters, from the last two backups."""
 
-    def __init__(self, references: References) -> None:
+    def __init__(self, references: References, control: ControlGroup) -> None:
+        self._control = control
         self._keys = {reference.tensor: key for key, reference in references.items() if not reference.is_buffer}
         self._copies: dict[torch.Tensor, deque[torch.Tensor]] = {}
         self._optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
+        self._buffer_copies = {
+            key: (reference, get_local_shard(tensor).detach().to("cpu", copy=True))
+            for key, reference in references.items()
+            if reference.is_buffer and supports_arithmetic(tensor := reference.tensor) and not tensor.is_meta
+            if is_finite(tensor)
+        }
 
     def register_hooks(self) -> list[RemovableHandle]:
-        """Find the optimizers that train the parameters, which Lab does not get."""
+        """Find the optimizers that train the parameters, which Lab may not get."""
         if not self._keys:
             return []
         _register_global_hook()
@@ -55,42 +64,52 @@ class LocalParameters:
         _hooks[handle.id] = self._record_optimizer
         return [handle]
 
-    def has_nonfinite_value(self) -> bool:
-        """Report whether a parameter holds NaN or infinity."""
-        return not all(map(is_finite, self._copies))
+    def recover_values(self, round_number: int, follows_refusal: bool) -> None:
+        """Restore the tensors if they have diverged on any rank, and back them up otherwise."""
+        for key, (reference, copy) in self._buffer_copies.items():
+            tensor = getattr(*reference, None)
+            if tensor is not None and (shard := get_local_shard(tensor)).shape == copy.shape and not is_finite(shard):
+                shard.detach().copy_(copy)
+                logger.warning("round %d: restored local buffer %r, which was not finite", round_number, key)
+        find_maximum = self._control.find_maximum
+        has_grown = follows_refusal and find_maximum(self._has_grown(-1, _MIN_GROWN_MAGNITUDE) or self._has_diverged())
+        cause = "grew in a round whose update was refused" if has_grown else "was not finite"
+        if not has_grown and not find_maximum(not all(map(is_finite, self._copies))):
+            self._copy_parameters(parameter for parameter in self._keys if parameter.requires_grad)
+        elif keys := self._restore_parameters():
+            message = "round %d: restored %d local parameters, such as %r, because one %s"
+            logger.warning(message, round_number, len(keys), keys[0], cause)
+        if follows_refusal and find_maximum(self._has_diverged()):
+            self._restore_parameters()  # The last backup had diverged already.
+        for gradient in (parameter.grad for parameter in self._copies):  # A later step would apply them.
+            if gradient is not None and (has_grown or not is_finite(gradient)):
+                get_local_shard(gradient).zero_()
+        if count := reset_optimizer_state(self._optimizers, lambda state: not has_grown and all(map(is_finite, state))):
+            message = "round %d: reset the optimizer's state of %d local parameters, because a value %s"
+            logger.warning(message, round_number, count, cause)
 
-    def has_grown_value(self, *, since_oldest: bool) -> bool:
-        """Report whether a trainable parameter has grown since its last backup, or its oldest one."""
-        index, min_magnitude = (0, _MIN_DIVERGED_MAGNITUDE) if since_oldest else (-1, _MIN_GROWN_MAGNITUDE)
+    def _has_diverged(self) -> bool:
+        return self._has_grown(0, _MIN_DIVERGED_MAGNITUDE)
+
+    def _has_grown(self, backup_index: int, min_magnitude: float) -> bool:
         return any(
             _compute_max_magnitude(parameter)
-            > max(_MAX_GROWTH_FACTOR * _compute_max_magnitude(copies[index]), min_magnitude)
+            > max(_MAX_GROWTH_FACTOR * _compute_max_magnitude(copies[backup_index]), min_magnitude)
             for parameter, copies in self._copies.items()
             if parameter.requires_grad
         )
 
-    def back_up_values(self) -> None:
-        self._copy_parameters(parameter for parameter in self._keys if parameter.requires_grad)
-
-    def restore_values(self) -> list[str]:
+    def _restore_parameters(self) -> list[str]:
         """Restore the trainable parameters and those that are not finite, and return their keys."""
         keys = []
         for parameter, copies in self._copies.items():
             if parameter.requires_grad or not is_finite(parameter):
                 # The last backup may have begun to diverge, so a second restore in a row takes the one before it.
-                shard, copy = get_local_shard(parameter.detach()), copies.pop() if len(copies) > 1 else copies[0]
+                shard, copy = get_local_shard(parameter).detach(), copies.pop() if len(copies) > 1 else copies[0]
                 if shard.shape == copy.shape:
                     shard.copy_(copy)
                     keys.append(self._keys[parameter])
         return keys
-
-    def reset_state(self, is_kept: Callable[[torch.Tensor], bool]) -> int:
-        """Like Optimizers.reset_state. It also zeroes gradients that are not kept, which a later step would apply."""
-        for parameter in self._copies:
-            gradient = parameter.grad
-            if gradient is not None and not is_kept(gradient):
-                get_local_shard(gradient).zero_()
-        return reset_optimizer_state(self._optimizers, lambda tensors: all(map(is_kept, tensors)))
 
     def _record_optimizer(self, optimizer: Optimizer) -> None:
         parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
@@ -100,5 +119,5 @@ class LocalParameters:
 
     def _copy_parameters(self, parameters: Iterable[torch.Tensor]) -> None:
         for parameter in filter(is_finite, parameters):
-            copy = get_local_shard(parameter.detach()).to("cpu", copy=True)
+            copy = get_local_shard(parameter).detach().to("cpu", copy=True)
             self._copies.setdefault(parameter, deque(maxlen=2)).append(copy)

@@ -2,7 +2,6 @@
 
 import re
 import sys
-from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import prod
@@ -11,19 +10,13 @@ from typing import Any
 import torch
 from torch import nn
 
-from jinhollow.errors import ModelMismatchError
-from jinhollow.indexes import Indexes, compress_indexes, compress_mask, count_elements
-from jinhollow.tensors import Tensors, find_unique_references, is_integral, list_references
+from jinhollow.indexes import Indexes, compress_indexes, compress_mask
+from jinhollow.tensors import Tensors, get_shape, list_references
 
 Shapes = Mapping[str, Sequence[int]]
 
-_MAX_LISTED_MISMATCHES = 10
 # A conversion is traced for this many elements at a time, unless one layer has more.
 _MAX_TRACED_ELEMENTS = 1 << 26
-# Older checkpoints hold these constants, which current Transformers models compute instead.
-_OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_)?bias)$")
-# The pretraining checkpoint of an encoder holds a sentence-level head, which its masked language model lacks.
-_SENTENCE_HEAD_PATTERN = r"(^|\.)(pooler(\.dense)?|cls\.seq_relationship|sop_classifier\.classifier)\.(weight|bias)$"
 _ADAPTER_FILE_PREFIX = "base_model.model."
 # Older checkpoints have these suffixes, which from_pretrained converts for every model.
 _LEGACY_SUFFIXES = {
@@ -43,7 +36,6 @@ class Part:
     """
 
     key: str
-    """The module tensor's name in find_unique_references."""
     indexes: Indexes | None = None
     selection: Indexes = field(default_factory=lambda: slice(None))  # Python 3.11 refuses a slice as a default.
 
@@ -56,59 +48,35 @@ class Source:
     parts: list[Part]
     is_preferred: bool = False
     """Whether a tied module tensor takes the values of this copy, regardless of the order of the names."""
+    is_repeatable: bool = False
+    """Whether the format of a PEFT adapter stores the tensor under several names, which need no declaration."""
+    is_loaded: bool = True
+    """False for a copy of another network tensor. It gets the same update."""
 
 
 def match_names(
-    model: nn.Module,
-    shapes: Shapes,
-    required_parameters: Iterable[torch.Tensor] | None = None,
-    frozen_names: Collection[str] = (),
+    model: nn.Module, shapes: Shapes, other_names: Collection[str], keys: Mapping[int, str], local_keys: Collection[str]
 ) -> dict[str, Source]:
-    """Return the Source of each name in `shapes`, or raise ModelMismatchError.
+    """Return the Source of each name in `shapes` and `other_names` that `model` has. `keys` is by id of the tensor.
 
-    The sources must cover `required_parameters`, by default all trainable ones. Only those of `frozen_names` may be
-    integer or boolean tensors.
+    The names are relative to the descendant that matches the most tensors beside `local_keys`, such as the model in a
+    LightningModule. Trainable tensors count first, so that a frozen teacher is not taken for its student.
     """
-    tensors = {key: reference.tensor for key, reference in find_unique_references(model).items()}
-    keys = {id(tensor): key for key, tensor in tensors.items()}
-    required_ids = set(keys if required_parameters is None else map(id, required_parameters))
-    optional_keys = find_unsaved_keys(model) | {keys[tensor_id] for tensor_id in keys.keys() - required_ids}
-    best: dict[str, Source] = {}
-    for root in (roots := list(_list_roots(model))):
-        best = max(best, _find_sources(root, shapes, keys), key=len)
-        if len(best) == len(shapes):
-            break
-    patterns = [_OBSOLETE_NAME.pattern]
-    for module in model.modules():  # from_pretrained skips these tensors of a checkpoint.
-        patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
-        patterns += [_SENTENCE_HEAD_PATTERN] if type(module).__name__.endswith("ForMaskedLM") else []
-    ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
-    ignored = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)}
-    if not (mismatches := list(_list_mismatches(ignored | best, shapes, tensors, optional_keys, frozen_names))):
-        return ignored | best
-    # A module around the model may have local parameters. The model is then the only trainable descendant that matches.
-    matches = {}
-    for root in model.modules():
-        if root not in roots and any(parameter.requires_grad for parameter in root.parameters()):
-            sources = ignored | _find_sources(root, shapes, keys)
-            if not any(_list_mismatches(sources, shapes, tensors, optional_keys, frozen_names)):
-                matches[frozenset(part.key for source in sources.values() for part in source.parts)] = sources
-    if len(matches) == 1:
-        return matches.popitem()[1]
-    suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
-    raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
+    tensors = {keys[id(reference.tensor)]: reference.tensor for _, reference in list_references(model)}
+    best, best_score = {}, (-1, -1)
 
+    def compute_score(candidate_keys: Iterable[str]) -> tuple[int, int]:
+        counted_keys = set(candidate_keys).difference(local_keys)
+        return sum(tensors[key].requires_grad for key in counted_keys), len(counted_keys)
 
-def find_unsaved_keys(model: nn.Module) -> set[str]:
-    """Return the keys of the constant tables that save_pretrained omits. from_pretrained may give them requires_grad."""
-    unsaved = {
-        reference
-        for module in model.modules()
-        if (names := getattr(module, "_keys_to_ignore_on_save", None))
-        for name, reference in list_references(module)
-        if name in names
-    }
-    return {key for key, reference in find_unique_references(model).items() if reference in unsaved}
+    roots = [model]
+    for root in roots:
+        if compute_score(keys[id(reference.tensor)] for _, reference in list_references(root)) > best_score:
+            sources = _find_sources(root, shapes, other_names, keys)
+            if (score := compute_score(part.key for source in sources.values() for part in source.parts)) > best_score:
+                best, best_score = sources, score
+            roots += [] if shapes.keys() <= best.keys() and best_score[0] else root.children()
+    return best
 
 
 def find_adapter_name(module: Any) -> str:
@@ -118,45 +86,38 @@ def find_adapter_name(module: Any) -> str:
     )
 
 
-def _list_roots(module: nn.Module) -> Iterator[nn.Module]:
-    """Yield `module` and each descendant with all its trainable parameters, such as the model in a LightningModule."""
-
-    def count_trainable(module: nn.Module) -> int:
-        return sum(parameter.requires_grad for parameter in module.parameters())
-
-    yield module
-    trainable_count = count_trainable(module)
-    for child in module.children():
-        if count_trainable(child) == trainable_count:
-            yield from _list_roots(child)
-
-
-def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> dict[str, Source]:
-    tensors = {name: reference.tensor for name, reference in list_references(root)}
+def _find_sources(
+    root: nn.Module, shapes: Shapes, other_names: Collection[str], keys: Mapping[int, str]
+) -> dict[str, Source]:
+    tensors, names = {name: reference.tensor for name, reference in list_references(root)}, [*shapes, *other_names]
     aliases = {name: parameter for name, parameter in root.named_parameters() if id(parameter) in keys} | tensors
     preferred_names: set[str] = set()
+    repeatable_ids = set()
     if (peft := sys.modules.get("peft")) and getattr(root, "peft_config", None):
         aliases |= _list_adapter_aliases(peft, root, tensors, adapter_name := find_adapter_name(root))
         # PEFT can save every copy of tied trainable tokens, and loads the last one of the adapter's state_dict.
         last_names = {id(tensor): name for name, tensor in aliases.items() if name.endswith(_TOKEN_DELTA_SUFFIX)}
-        preferred_names = set(last_names.values())
+        preferred_names = {prefix + name for name in last_names.values() for prefix in ("", _ADAPTER_FILE_PREFIX)}
         for name, tensor in tensors.items():
+            if ".modules_to_save." in name or _TOKEN_DELTA_SUFFIX in name or not tensor.requires_grad:
+                repeatable_ids.add(id(tensor))
             if name.endswith(f"{_TOKEN_DELTA_SUFFIX}.{adapter_name}"):
                 aliases[name.removesuffix(f".{adapter_name}")] = tensor
         if not isinstance(root, peft.PeftModel):  # The adapter was injected, as by add_adapter of Transformers.
             aliases = {_ADAPTER_FILE_PREFIX + name: tensor for name, tensor in aliases.items()} | aliases
-            preferred_names |= {_ADAPTER_FILE_PREFIX + name for name in preferred_names}
     if mapping := getattr(root, "_checkpoint_conversion_mapping", None):
-        aliases = _add_converted_aliases(aliases, shapes, mapping)
+        aliases = _add_converted_aliases(aliases, names, mapping)
     if prefix := getattr(root, "base_model_prefix", None):  # A checkpoint may lack it, also beside the head.
         aliases = {name.removeprefix(f"{prefix}."): tensor for name, tensor in aliases.items()} | aliases
-    aliases = _add_converted_aliases(aliases, shapes, _LEGACY_SUFFIXES)
+    aliases = _add_converted_aliases(aliases, names, _LEGACY_SUFFIXES)
     sources = {
-        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])], name in preferred_names)
-        for name in shapes
-        if id(aliases.get(name)) in keys
+        name: Source(
+            list(get_shape(match)), [Part(keys[id(match)])], name in preferred_names, id(match) in repeatable_ids
+        )
+        for name in names
+        if (match := aliases.get(name)) is not None and id(match) in keys
     }
-    if len(sources) < len(shapes):
+    if shapes.keys() - sources.keys():
         matched_keys = {source.parts[0].key for source in sources.values()}
         remaining = {name: tensor for name, tensor in tensors.items() if keys[id(tensor)] not in matched_keys}
         sources = dict(_trace_conversion(root, remaining, shapes, keys)) | sources
@@ -195,15 +156,15 @@ def _trace_conversion(
     if loading is None or not isinstance(root, sys.modules["transformers"].PreTrainedModel):
         return
     # The indexes of a module that is far larger than the network's model would only exhaust the memory.
-    parameter_count = sum(tensor.numel() for tensor in tensors.values() if isinstance(tensor, nn.Parameter))
-    if parameter_count > 2 * sum(map(prod, shapes.values())):
+    parameters = (tensor for tensor in tensors.values() if isinstance(tensor, nn.Parameter))
+    if _count_elements(parameters) > 2 * sum(map(prod, shapes.values())):
         return
     for batch in _batch_layers(tensors):
         ranges, numbered, start = {}, {}, 0
-        dtype = torch.int32 if sum(map(torch.numel, batch.values())) < 1 << 31 else torch.int64
+        dtype = torch.int32 if _count_elements(batch.values()) < 1 << 31 else torch.int64
         for name, tensor in batch.items():
-            end = start + tensor.numel()
-            numbered[name] = torch.arange(start, end, dtype=dtype, device="cpu").view(tensor.shape)
+            end = start + get_shape(tensor).numel()
+            numbered[name] = torch.arange(start, end, dtype=dtype, device="cpu").view(get_shape(tensor))
             ranges[name], start = (start, end), end
         for saved_name, indexes in loading.revert_weight_conversion(root, dict(numbered)).items():
             if saved_name not in shapes:
@@ -228,36 +189,11 @@ def _batch_layers(tensors: Tensors) -> list[Tensors]:
         layers.setdefault(match[0] if match else "", {})[name] = tensor
     batches: list[Tensors] = []
     for layer in layers.values():
-        if not batches or sum(map(torch.numel, (batches[-1] | layer).values())) > _MAX_TRACED_ELEMENTS:
+        if not batches or _count_elements((batches[-1] | layer).values()) > _MAX_TRACED_ELEMENTS:
             batches.append({})
         batches[-1] |= layer
     return batches
 
 
-def _list_mismatches(
-    sources: Mapping[str, Source],
-    shapes: Shapes,
-    tensors: Tensors,
-    optional_keys: set[str],
-    frozen_names: Collection[str],
-) -> Iterator[str]:
-    element_counts: Counter[str] = Counter()
-    for name, shape in shapes.items():
-        in_network = f"tensor {name!r} has shape {list(shape)} in the network"
-        if name not in sources:
-            yield f"{in_network} and is not in the module"
-            continue
-        if sources[name].shape != list(shape):
-            yield f"{in_network} and shape {sources[name].shape} in the module"
-        for part in sources[name].parts:
-            element_counts[part.key] += count_elements(tensors[part.key], part.indexes)
-    frozen_keys = {part.key for name in frozen_names if name in sources for part in sources[name].parts}
-    for key, tensor in tensors.items():
-        in_module = f"tensor {key!r} has shape {list(tensor.shape)} in the module"
-        if key not in element_counts:
-            if tensor.requires_grad and tensor.is_leaf and key not in optional_keys:
-                yield f"trainable {in_module} and is not in the network"
-        elif element_counts[key] < tensor.numel():
-            yield f"{in_module}, and only {element_counts[key]} of its elements are in the network"
-        elif not tensor.is_floating_point() and not (key in frozen_keys and is_integral(tensor)):
-            yield f"tensor {key!r} has dtype {tensor.dtype} in the module, expected a floating-point one"
+def _count_elements(tensors: Iterable[torch.Tensor]) -> int:
+    return sum(get_shape(tensor).numel() for tensor in tensors)

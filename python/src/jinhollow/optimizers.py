@@ -1,9 +1,10 @@
-"""Observes the steps of optimizers, and keeps their state consistent with loaded weights."""
+"""Observes the steps of optimizers, and resets their state after a divergence."""
 
+import functools
 import inspect
-from collections import defaultdict
+import types
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -13,52 +14,54 @@ from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.errors import UnsupportedError
+from jinhollow.masters import is_builtin
 from jinhollow.reporter import logger
 from jinhollow.scalers import OverflowCounter, register_scaler_hook
-from jinhollow.tensors import get_local_shard, is_finite, supports_arithmetic
+from jinhollow.tensors import HostCopy, get_shape, is_finite
 
 # An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
 # critic steps of a GAN, between which a load could invalidate a retained autograd graph.
 _IDLE_STEP_COUNT = 8
-_COMPARED_ELEMENTS = 1024
-_MAX_STATE_GROWTH = 10
+# A loop is skipping its steps once it has made this many forward passes more than twice its most for one step.
+_IDLE_FORWARD_COUNT = 8
 
 
 class Optimizers:
-    """The optimizers of one model, in the order of their steps."""
+    """The optimizers of one model, in the order of their steps.
 
-    def __init__(self, model: nn.Module, optimizers: Optimizer | Sequence[Optimizer]) -> None:
-        self._optimizers = list(
-            map(_unwrap_optimizer, optimizers if isinstance(optimizers, Sequence) else [optimizers])
-        )
-        self._step_order = list(self._optimizers)
-        self._stepped: dict[Optimizer, None] = {}  # since the last learn_step_order, in the order of their last steps
-        self._step_counts = [0] * len(self._optimizers)  # since the last step of a later optimizer
-        self._state_norms: dict[tuple[int, str], float] = {}
-        if set(map(id, self._list_parameters())).isdisjoint(map(id, model.parameters())):
-            raise UnsupportedError(
-                "the optimizer updates no parameter of the model: create it after fully_shard; "
-                "an optimizer with its own master weights is not supported"
-            )
+    Each is a root, which may wrap or contain others. A step lasts until the outermost call of one of them returns, or
+    until the end of the backward pass in which they are called.
+    """
 
-    @property
-    def are_builtin(self) -> bool:
-        """Whether all are PyTorch's, which step from the parameters, although L-BFGS can return to earlier values."""
-        return all(type(optimizer).__module__.startswith("torch.optim.") for optimizer in self._optimizers)
+    def __init__(self, model: nn.Module, optimizers: Any) -> None:
+        self._model = model
+        self._step_order: list[Any] = list(optimizers) if isinstance(optimizers, Sequence) else [optimizers]
+        self._roots = {member: root for root in self._step_order for member in _list_members(root, set())}
+        self.members = list(self._roots)
+        """The roots, and the optimizers within them."""
+        self._leaves = [member for member in self.members if _has_hooks(member) and not _list_children(member)]
+        if unhooked := [root for root in self._step_order if not any(map(_has_hooks, _list_members(root, set())))]:
+            name = type(unhooked[0]).__name__
+            raise UnsupportedError(f"optimizer is a {name}, expected a torch.optim.Optimizer or a wrapper of one")
+        self.is_in_graph = False
+        """Whether a CUDA graph may hold the addresses of the state."""
+        self._stepped: dict[Any, None] = {}  # since the last learn_step_order, in the order of their last steps
+        self._step_counts = [0] * len(self._step_order)  # since the last step of a later optimizer
 
     @property
     def is_last_step_final(self) -> bool:
         """Whether the latest step, if any, was one of the last optimizer."""
         return not any(self._step_counts[:-1])
 
-    def list_trained_parameters(self) -> list[torch.Tensor]:
-        parameters = filter(torch.numel, self._list_parameters())
-        return [tensor for tensor in parameters if tensor.requires_grad or tensor.grad is not None]
+    def list_tensors(self) -> list[torch.Tensor]:
+        """Return the parameters or master weights that the innermost optimizers step."""
+        tensors = (tensor for leaf in self._leaves for group in leaf.param_groups for tensor in group["params"])
+        return [tensor for tensor in tensors if get_shape(tensor).numel()]
 
     def learn_step_order(self) -> bool:
         """Adopt the order of the steps since the last call if every optimizer has taken one, and report whether it has."""
         stepped, self._stepped = list(self._stepped), {}
-        if len(stepped) < len(self._optimizers):
+        if len(stepped) < len(self._step_order):
             return False
         self._step_order, self._step_counts = stepped, [0] * len(stepped)
         return True
@@ -68,172 +71,249 @@ class Optimizers:
         before_step: Callable[[], None],
         after_step: Callable[[int | None], None],
         on_divergence: Callable[[], None] = lambda: None,
+        *,
+        observes_forward: bool = True,
     ) -> list[RemovableHandle]:
-        """Call `before_step` and `after_step` exactly once around each step of each optimizer.
+        """Call `before_step` and `after_step` exactly once around each step of each root.
 
         `after_step` gets None if a later optimizer's step completes the iteration, and otherwise the number of steps to
-        count, which is 0 if GradScaler has skipped the step. `on_divergence` is called if it skips them at any scale.
+        count, which is 0 if GradScaler or the loop has skipped the step. The latter needs `observes_forward`.
+        `on_divergence` is called if GradScaler skips the steps at any scale.
         """
-        counters = {optimizer: OverflowCounter() for optimizer in self._optimizers}
-        skip_flags: dict[Optimizer, bool] = {}  # of the last step whose hooks have run
-
-        def call_before_step(optimizer: Optimizer, *_: object) -> None:
-            if _is_capturing():
-                logger.warning("a CUDA graph is capturing optimizer.step(); replay it with lab.run_step(graph.replay)")
-            elif not _is_nested_step(optimizer):
-                before_step()
-
-        def call_after_step(optimizer: Optimizer, *_: object) -> None:
-            if not _is_capturing() and not _is_nested_step(optimizer):
-                # GradScaler calls a fused optimizer also after an overflow, with this attribute.
-                skip_flags[optimizer] = bool(getattr(optimizer, "found_inf", None))
-                after_step(self._count_step(optimizer, is_skipped=skip_flags[optimizer]))
-
-        def call_after_scaler(scaler: GradScaler, optimizer: Optimizer) -> None:
-            if _is_capturing():
-                return
-            is_skipped = skip_flags.pop(optimizer, None)
-            if counters[optimizer].record_step(scaler, is_skipped=is_skipped is not False):
-                on_divergence()
-            if is_skipped is None:
-                before_step()
-                after_step(self._count_step(optimizer, is_skipped=True))
-
-        return [
-            handle
-            for optimizer in self._optimizers
-            for handle in (
-                optimizer.register_step_pre_hook(torch.compiler.disable(call_before_step)),
-                optimizer.register_step_post_hook(torch.compiler.disable(call_after_step)),
-                register_scaler_hook(optimizer, torch.compiler.disable(call_after_scaler)),
-            )
-        ]
-
-    @contextmanager
-    def translate_weight_copies(self) -> Iterator[None]:
-        """Move the weights in the optimizers' state, such as master weights, as the block moves the parameters."""
-        with torch.no_grad():
-            pairs = [pair for optimizer in self._list_local_optimizers() for pair in _find_weight_copies(optimizer)]
-            for parameter, copy in pairs:
-                # Without finite values there is no offset to keep.
-                copy.sub_(get_local_shard(parameter).to(copy.device).reshape(copy.shape)).nan_to_num_(0, 0, 0)
-        try:
-            yield
-        finally:
-            with torch.no_grad():
-                for parameter, copy in pairs:
-                    copy.add_(get_local_shard(parameter).to(copy.device).reshape(copy.shape))
-
-    def measure_state_growth(self) -> bool:
-        """Report whether a kind of state, such as second moments, has grown by over _MAX_STATE_GROWTH since last time."""
-        norms: defaultdict[tuple[int, str], float] = defaultdict(float)
-        for index, optimizer in enumerate(self._list_local_optimizers()):
-            for state in optimizer.state.values():
-                for key, value in state.items() if isinstance(state, dict) else []:
-                    if (
-                        torch.is_tensor(value)
-                        and key != "step"
-                        and supports_arithmetic(shard := get_local_shard(value))
-                    ):
-                        norms[index, key] += float(torch.linalg.vector_norm(shard.detach(), 1))
-        previous, self._state_norms = self._state_norms, norms
-        return any(norm > _MAX_STATE_GROWTH * previous.get(key, 0) for key, norm in norms.items())
+        observer = _StepObserver(self, before_step, after_step, on_divergence)
+        handles = [handle for member in self.members for handle in observer.register_hooks(member)]
+        if observes_forward:  # A ScriptModule runs this hook, but overrides the method with one that raises.
+            hook = _ForwardHook(self._model, observer.record_forward)
+            handles.append(nn.Module.register_forward_pre_hook(self._model, hook, prepend=True))
+        return handles
 
     def reset_nonfinite_state(self) -> int:
-        """Reset the state of each parameter for which it holds NaN or infinity, and return their number."""
+        """Reset the state of each parameter for which a plain tensor holds NaN or infinity, and return their number."""
         return self.reset_state(lambda tensors: all(map(is_finite, tensors)))
 
     def reset_state(self, is_kept: Callable[[list[torch.Tensor]], bool] = lambda _: False) -> int:
         """Reset the state of each parameter unless `is_kept` accepts its tensors, and return their number."""
-        return reset_optimizer_state(self._list_local_optimizers(), is_kept)
+        owners = [member for member in self.members if isinstance(vars(member).get("state"), dict)]
+        return reset_optimizer_state(owners, is_kept, is_in_graph=self.is_in_graph)
 
-    def _count_step(self, optimizer: Optimizer, *, is_skipped: bool) -> int | None:
-        self._stepped[optimizer] = self._stepped.pop(optimizer, None)
-        index = self._step_order.index(optimizer)
+    def count_step(self, members: Iterable[Any], *, is_skipped: bool) -> int | None:
+        """Record a step of `members`, and return the argument of `after_step`."""
+        roots = {self._roots[member] for member in members}
+        self._stepped = {root: None for root in self._stepped if root not in roots}
+        self._stepped |= {root: None for root in self._step_order if root in roots}
+        index = self._step_order.index(next(reversed(self._stepped)))
         self._step_counts[: index + 1] = [0] * index + [self._step_counts[index] + 1]
         step_count = 1
-        if optimizer is not self._step_order[-1]:
+        if index < len(self._step_order) - 1:
             if self._step_counts[index] < _IDLE_STEP_COUNT:
                 return None
             if self._step_counts[index] == _IDLE_STEP_COUNT:
                 step_count = _IDLE_STEP_COUNT
         return 0 if is_skipped else step_count
 
-    def _list_parameters(self) -> list[torch.Tensor]:
-        groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
-        return [parameter for group in groups for parameter in group["params"]]
 
-    def _list_local_optimizers(self) -> list[Optimizer]:
-        # ZeroRedundancyOptimizer keeps this rank's state in its attribute optim.
-        return [getattr(optimizer, "optim", optimizer) for optimizer in self._optimizers]
+class _StepObserver:
+    """The hooks of Optimizers.register_hooks."""
+
+    def __init__(
+        self,
+        optimizers: Optimizers,
+        before_step: Callable[[], None],
+        after_step: Callable[[int | None], None],
+        on_divergence: Callable[[], None],
+    ) -> None:
+        self._optimizers, self._before_step, self._after_step = optimizers, before_step, after_step
+        self._on_divergence = on_divergence
+        self._member_ids = set(map(id, optimizers.members))
+        hooked = filter(_has_hooks, optimizers.members)
+        self._step_codes = {type(member).step.__code__ for member in hooked} | {_call_wrapped_step.__code__}
+        self._counters = {member: OverflowCounter() for member in optimizers.members}
+        self._open_members: dict[Any, bool] | None = None  # Those of the present step, with whether they skipped it.
+        self._skip_flags: dict[Any, bool] = {}  # of the last step whose hooks have run
+        self._overflows: dict[Any, HostCopy] = {}  # of the last step on a GPU
+        self._steps_in_backward = False
+        self._forward_count = 0  # since the last step
+        self._forward_limit = float("inf")
+
+    def register_hooks(self, member: Any) -> list[RemovableHandle]:
+        if not _has_hooks(member):
+            return [_wrap_step(member, self._discard_failed_step, self._end_outer_step)]
+        return [
+            member.register_step_pre_hook(torch.compiler.disable(self._begin_call)),
+            member.register_step_post_hook(torch.compiler.disable(self._end_call)),
+            register_scaler_hook(member, torch.compiler.disable(self._end_scaler_call)),
+        ]
+
+    def record_forward(self) -> None:
+        """Treat a forward pass as a skipped step if the loop has stopped stepping, as it may for a non-finite loss."""
+        if self._open_members is None and not _is_capturing() and not _is_in_backward():
+            self._forward_count += 1
+            if self._forward_count > self._forward_limit:
+                self._before_step()
+                self._after_step(0)
+
+    def _begin_call(self, member: Any, *_: object) -> None:
+        if _is_capturing():
+            self._optimizers.is_in_graph = True
+            logger.warning("a CUDA graph is capturing optimizer.step(); replay it with lab.run_step(graph.replay)")
+            return
+        self._discard_failed_step()
+        # The optimizer around those that step in the backward pass is a placeholder.
+        if self._open_members is None and not (self._steps_in_backward and _list_children(member)):
+            self._before_step()
+            self._open_members = {}
+
+    def _discard_failed_step(self) -> None:
+        if not _is_in_backward() and self._count_open_calls() <= 1:
+            self._open_members = None
+
+    def _end_call(self, member: Any, *_: object) -> None:
+        if self._open_members is None or _is_capturing():
+            return
+        self._open_members[member] = self._skip_flags[member] = self._has_overflow(member)
+        if _is_in_backward():
+            self._steps_in_backward = True
+            self._queue_end()
+        else:
+            self._end_outer_step()
+
+    def _has_overflow(self, member: Any) -> bool:
+        """Report whether GradScaler has made a fused optimizer skip its step, or on a GPU the step before it."""
+        if (overflow := getattr(member, "found_inf", None)) is None:
+            return False
+        if not overflow.is_cuda:
+            return bool(overflow)
+        previous, self._overflows[member] = self._overflows.get(member), HostCopy(overflow.sum())
+        return bool(previous and previous.read_values())
+
+    def _end_scaler_call(self, scaler: GradScaler, member: Any) -> None:
+        if _is_capturing():
+            return
+        is_skipped = self._skip_flags.pop(member, None)
+        if self._counters[member].record_step(scaler, is_skipped=is_skipped is not False):
+            self._on_divergence()
+        if is_skipped is None and not (self._steps_in_backward and _list_children(member)):
+            if self._open_members is None:
+                self._before_step()
+            self._open_members = (self._open_members or {}) | {member: True}
+            if not self._count_open_calls():
+                self._end_step()
+
+    def _end_outer_step(self) -> None:
+        if not _is_in_backward() and self._count_open_calls() <= 1:
+            self._end_step()
+
+    def _queue_end(self, *_: object) -> None:
+        torch.autograd.Variable._execution_engine.queue_callback(self._end_backward)
+
+    def _end_backward(self) -> None:
+        if node := torch._C._current_autograd_node():  # A reentrant checkpoint has run this backward pass.
+            node.register_hook(self._queue_end)
+        else:
+            self._end_step()
+
+    def _end_step(self) -> None:
+        members, self._open_members = self._open_members, None
+        if members:
+            limit = 2 * min(self._forward_count, self._forward_limit) + _IDLE_FORWARD_COUNT
+            self._forward_limit = limit if self._forward_limit == float("inf") else max(self._forward_limit, limit)
+            self._forward_count = 0
+            self._after_step(self._optimizers.count_step(members, is_skipped=any(members.values())))
+
+    def _count_open_calls(self) -> int:
+        """Return the number of members' steps on the stack. A counter would stay wrong after an exception."""
+        call_count, frame = 0, inspect.currentframe()
+        while frame:
+            call_count += frame.f_code in self._step_codes and id(frame.f_locals.get("self")) in self._member_ids
+            frame = frame.f_back
+        return call_count
 
 
-def reset_optimizer_state(optimizers: Iterable[Optimizer], is_kept: Callable[[list[torch.Tensor]], bool]) -> int:
+class _ForwardHook:
+    """Calls a function before each training pass of `model`. A copied or pickled model gets an inactive hook."""
+
+    def __init__(self, model: nn.Module | None = None, function: Callable[[], None] = lambda: None) -> None:
+        self._model, self._function = model, function
+
+    def __call__(self, module: nn.Module, _: object) -> None:
+        if not torch.compiler.is_compiling() and module is self._model and module.training and torch.is_grad_enabled():
+            self._function()
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return type(self), ()
+
+
+def reset_optimizer_state(
+    optimizers: Iterable[Optimizer], is_kept: Callable[[list[torch.Tensor]], bool], *, is_in_graph: bool = False
+) -> int:
     """Like Optimizers.reset_state, for any `optimizers`."""
     reset_count = 0
     for optimizer in optimizers:
-        # Adagrad's constructor creates the state, not its first step. A CUDA graph holds the state's addresses.
-        keeps_tensors = isinstance(optimizer, torch.optim.Adagrad) or optimizer.defaults.get("capturable")
+        # Zeros are a valid state of PyTorch's optimizers, and keep the addresses that a CUDA graph holds. Any other
+        # optimizer creates its state again, which may have quantization tables or master weights.
+        is_zeroed = is_in_graph or is_builtin(optimizer) or isinstance(optimizer, torch.optim.Adagrad)
         for state in optimizer.state.values():
             tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
             if not tensors or is_kept(tensors):
                 continue
             reset_count += 1
-            if keeps_tensors:
+            if is_zeroed and not isinstance(optimizer, torch.optim.LBFGS):
                 for tensor in tensors:
-                    tensor.zero_()
+                    tensor.detach().zero_()
             else:
                 state.clear()
     return reset_count
 
 
-def _find_weight_copies(optimizer: Optimizer) -> list[tuple[torch.Tensor, torch.Tensor]]:
-    """Return each parameter with each of its state tensors that holds weights, and not moments or steps.
-
-    A state key holds weights if, over all parameters, its values differ from them by less than half of their norm.
-    """
-    candidates = []
-    distances: defaultdict[str, float] = defaultdict(float)
-    norms: defaultdict[str, float] = defaultdict(float)
-    for parameter, state in optimizer.state.items():
-        if not torch.is_tensor(parameter) or not isinstance(state, dict):
-            continue
-        shard = get_local_shard(parameter)
-        for key, value in state.items():
-            copy = get_local_shard(value) if torch.is_tensor(value) and key != "step" else None
-            if copy is None or copy.numel() != shard.numel() or not all(map(supports_arithmetic, (copy, shard))):
-                continue
-            weights, values = (tensor.flatten()[:_COMPARED_ELEMENTS].float() for tensor in (shard, copy))
-            distances[key] += float((values.to(weights.device) - weights).square().nansum())
-            norms[key] += float(weights.square().nansum())
-            candidates.append((key, parameter, copy))
-    return [
-        (parameter, copy)
-        for key, parameter, copy in candidates
-        if distances[key] < norms[key] / 4 and copy.data_ptr() != get_local_shard(parameter).data_ptr()
-    ]
+def _has_hooks(optimizer: object) -> bool:
+    return isinstance(optimizer, Optimizer) and "_optimizer_step_post_hooks" in vars(optimizer)
 
 
-def _unwrap_optimizer(optimizer: Any) -> Optimizer:
-    """Remove wrappers such as Accelerate's, which have no hooks and skip steps during gradient accumulation."""
-    if isinstance(optimizer, Optimizer) and "_optimizer_step_post_hooks" in vars(optimizer):
-        return optimizer
-    if hasattr(optimizer, "optimizer"):
-        return _unwrap_optimizer(optimizer.optimizer)
-    raise UnsupportedError(
-        f"optimizer is a {type(optimizer).__name__}, expected a torch.optim.Optimizer with step hooks"
-    )
+def _list_children(optimizer: object) -> list[Any]:
+    """Return the optimizers in the attributes of `optimizer`, also within a list or a dictionary."""
+    children = []
+    for name, value in getattr(optimizer, "__dict__", {}).items():
+        items = value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple) else [value]
+        children += [
+            item for item in items if isinstance(item, Optimizer) or (name == "optimizer" and hasattr(item, "step"))
+        ]
+    return children
+
+
+def _list_members(optimizer: Any, seen_ids: set[int]) -> Iterator[Any]:
+    if id(optimizer) not in seen_ids:
+        seen_ids.add(id(optimizer))
+        yield optimizer
+        for child in _list_children(optimizer):
+            yield from _list_members(child, seen_ids)
+
+
+def _wrap_step(wrapper: Any, before_step: Callable[[], None], after_step: Callable[[], None]) -> RemovableHandle:
+    """Add hooks to a `wrapper` that has none. It may change the weights after an inner optimizer's step."""
+    hooks: OrderedDict[int, Any] | None = vars(wrapper).get("_jinhollow_step_hooks")
+    if hooks is None:
+        hooks = vars(wrapper)["_jinhollow_step_hooks"] = OrderedDict()
+        if original := getattr(wrapper, "step", None):
+            step = functools.wraps(original)(functools.partial(_call_wrapped_step, original))
+            vars(wrapper)["step"] = types.MethodType(step, wrapper)  # A learning-rate scheduler needs a method.
+    handle = RemovableHandle(hooks)
+    hooks[handle.id] = torch.compiler.disable(before_step), torch.compiler.disable(after_step)
+    return handle
+
+
+def _call_wrapped_step(original: Callable[..., Any], self: Any, /, *arguments: Any, **options: Any) -> Any:
+    hooks = list(self._jinhollow_step_hooks.values())
+    for before_step, _ in hooks:
+        before_step()
+    result = original(*arguments, **options)
+    for _, after_step in hooks:
+        after_step()
+    return result
 
 
 def _is_capturing() -> bool:
     return torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
 
-def _is_nested_step(optimizer: Optimizer) -> bool:
-    """Report whether a subclass's step called this one. A depth counter would stay wrong after an exception."""
-    step_code, step_count = type(optimizer).step.__code__, 0
-    frame = inspect.currentframe()
-    while frame:
-        step_count += frame.f_code is step_code and frame.f_locals.get("self") is optimizer
-        frame = frame.f_back
-    return step_count > 1
+def _is_in_backward() -> bool:
+    return torch._C._current_graph_task_id() != -1

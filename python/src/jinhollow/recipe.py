@@ -2,25 +2,21 @@
 
 import dataclasses
 import hashlib
-import itertools
 import json
 import os
 import re
 import sys
-import weakref
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import torch
 from torch import nn
-from torch.utils.hooks import RemovableHandle
 
 from jinhollow.errors import ApiError, ModelMismatchError
-from jinhollow.monitor import is_plain
-from jinhollow.names import find_adapter_name, match_names
+from jinhollow.names import find_adapter_name
 from jinhollow.reporter import logger
-from jinhollow.tensors import References, find_unique_references, get_local_shard, list_references
+from jinhollow.tensors import list_references
 from jinhollow.waiter import NodeWaiter
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
@@ -32,19 +28,13 @@ _LOCAL_KEYS = re.compile(
 )
 # These values of init_lora_weights also change the weights of the base model.
 _BASE_CHANGING_INITIALIZATION = re.compile(r"pissa.*|olora|corda|loftq|lora_ga")
-_POOLER_PARAMETER_NAME = re.compile(r"(^|\.)pooler\.(dense\.)?(weight|bias)$")
-# The heads of these classes compute their logits from the pooler's output.
-_POOLING_CLASS_NAME = re.compile(r"For(SequenceClassification|MultipleChoice|NextSentencePrediction)$")
-_CHAT_TEMPLATE_NAME = re.compile(r"additional_chat_templates/[^/\\]+")
+_PEFT_WRAPPER = re.compile(r"\.(base_layer|token_adapter)(?=\.)")
 
 
 def check_recipe(
     waiter: NodeWaiter, model: nn.Module, expected_recipe: bytes | None, model_directory: str | os.PathLike[str] | None
-) -> References:
-    """Raise ValueError unless the network has `expected_recipe`, and ModelMismatchError if `model` contradicts it.
-
-    Return the random frozen parameters of a pooler that may be unused, for PoolerGuard.
-    """
+) -> None:
+    """Raise ValueError unless the network has `expected_recipe`, and ModelMismatchError if `model` contradicts it."""
     description = waiter.retry_request(waiter.client.get_network)["model"]
     if expected_recipe is not None:
         recipe_hash = hashlib.sha256(expected_recipe).hexdigest()
@@ -52,7 +42,7 @@ def check_recipe(
             raise ValueError(f"recipe has SHA-256 {recipe_hash}, expected the network's {description['recipe_hash']}")
     pretrained, adapter = _find_trained_model(model)
     if pretrained is None or not description.get("recipe_bytes"):
-        return {}
+        return
     try:
         encoded = expected_recipe or waiter.retry_request(waiter.client.get_recipe)
         commitment = json.loads(encoded, object_hook=_decode_float)["huggingface"]
@@ -60,137 +50,46 @@ def check_recipe(
         if error.code != "not_found":
             raise
         logger.warning("the model's configuration is not checked, because no node has supplied the recipe: %s", error)
-        return {}
+        return
     except (ValueError, KeyError, TypeError):  # The recipe has another format.
-        return {}
+        return
     if mismatches := list(_list_mismatches(commitment, pretrained, adapter, model_directory)):
         raise ModelMismatchError("the model differs from the network's recipe: " + "; ".join(mismatches))
-    if "base_model" not in commitment:
-        return {}
-    references = _list_random_parameters(model, pretrained, description["tensors"])
-    # A classification head with a dense layer of its own replaces the pooler.
-    has_own_pooler = hasattr(getattr(pretrained, "classifier", None), "dense")
-    uses_pooler = _POOLING_CLASS_NAME.search(type(pretrained).__name__) and not has_own_pooler
-    if names := [name for name in references if uses_pooler or not _POOLER_PARAMETER_NAME.search(name)]:
-        raise _create_random_parameter_error(names)
-    if references:
-        message = "the base model's files lack %s, so pooler_output differs between labs and must not be used"
-        logger.warning(message, sorted(references))
-    return references
 
 
-def _create_random_parameter_error(names: Iterable[str]) -> ModelMismatchError:
-    return ModelMismatchError(
-        f"the frozen parameters {sorted(names)} are neither in the base model's files nor in the network, so each lab "
-        "has other random values; found the run with their module in modules_to_save, or remove it if it is unused"
-    )
+def list_base_tensors(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> set[str]:
+    """Return the keys of those `tensors` that are frozen, and come from the files of an adapter's base model."""
+    pretrained, adapter = _find_trained_model(model)
+    if pretrained is None or adapter is None:
+        return set()
+    names = {id(reference.tensor): name for name, reference in list_references(pretrained)}
+    keys = {key for key, tensor in tensors.items() if id(tensor) in names and not tensor.requires_grad}
+    # Transformers 5 marks each loaded tensor. PEFT keeps an unused original of each of modules_to_save.
+    unmarked_keys = {
+        key
+        for key in keys
+        if not getattr(tensors[key], "_is_hf_initialized", False) and ".original_module." not in names[id(tensors[key])]
+    }
+    file_names = _list_file_tensors(pretrained) if unmarked_keys else set()
+    return keys - {key for key in unmarked_keys if _PEFT_WRAPPER.sub("", names[id(tensors[key])]) not in file_names}
 
 
-# A custom operator cannot take an object, and a tensor argument must not change between two backward passes.
-_pooler_flags: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
-_pooler_flag_ids = itertools.count()
-
-
-@torch.library.custom_op("jinhollow::record_gradient", mutates_args=())
-def _record_gradient(gradient: torch.Tensor, flag_id: int) -> torch.Tensor:
-    """Copy `gradient`, and set the flag unless it is zero. As an operator it also runs in a compiled backward pass."""
-    if (flag := _pooler_flags.get(flag_id)) is not None:
-        # torch.compile gives an unused output a zero gradient, which a non-finite batch turns into NaN.
-        flag.logical_or_((gradient.abs() > 0).any().to(flag.device))
-    return gradient.clone()
-
-
-_record_gradient.register_fake(lambda gradient, _flag_id: gradient.clone())
-_record_gradient.register_autograd(lambda _ctx, gradient: (gradient, None))
-
-
-class _GradientProbe(torch.autograd.Function):
-    """The identity. It lies on the path to the adapter's parameters, so `backward(inputs=...)` cannot skip it."""
-
-    generate_vmap_rule = True
-
-    @staticmethod
-    def forward(output: torch.Tensor, _leaf: torch.Tensor, _flag_id: int) -> torch.Tensor:
-        return output.clone()
-
-    @staticmethod
-    def setup_context(ctx: Any, inputs: tuple[Any, ...], output: torch.Tensor) -> None:
-        ctx.flag_id = inputs[2]
-
-    @staticmethod
-    def backward(ctx: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, None]:
-        recorded = _record_gradient(gradient, ctx.flag_id)
-        # The compiler removes the operator unless a gradient depends on it, and `output` may need none.
-        return recorded, recorded.detach().sum(dtype=torch.float32), None
-
-
-class _EagerGradientProbe(_GradientProbe):
-    """Also supports forward-mode differentiation, with which torch.compile refuses a function."""
-
-    @staticmethod
-    def jvp(_ctx: Any, *tangents: torch.Tensor) -> torch.Tensor:
-        return tangents[0]
-
-
-class PoolerGuard:
-    """Detects a loss that depends on a random pooler, which an encoder computes even if its output is unused."""
-
-    def __init__(self, references: References) -> None:
-        self._references = references
-        devices = (reference.tensor.device for reference in references.values())
-        self._flag_id = next(_pooler_flag_ids)
-        self._flag = _pooler_flags[self._flag_id] = torch.zeros((), dtype=torch.bool, device=next(devices, "cpu"))
-        # The probe's output needs a gradient even if all earlier layers are frozen.
-        self._leaf = torch.zeros((), device=self._flag.device, requires_grad=True)
-
-    def register_hooks(self) -> list[RemovableHandle]:
-        owners = {reference.owner for reference in self._references.values()}
-        if owners:
-            torch.compiler.reset()  # Code that is already compiled ignores a new hook.
-        return [owner.register_forward_hook(self._add_probe) for owner in owners]
-
-    def _add_probe(self, _module: nn.Module, _inputs: object, output: torch.Tensor) -> torch.Tensor:
-        probe: Any = _GradientProbe if torch.compiler.is_compiling() else _EagerGradientProbe
-        return probe.apply(output, self._leaf, self._flag_id) if torch.is_grad_enabled() else output
-
-    def take_error(self) -> ModelMismatchError | None:
-        """Return an error if a backward pass has reached the pooler since the last call."""
-        if not self._flag:
-            return None
-        self._flag.zero_()
-        return _create_random_parameter_error(self._references)
-
-
-def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: Sequence[Any]) -> References:
-    """Return the frozen parameters that from_pretrained has initialized, and the network does not load."""
-    shapes = {tensor["name"]: tensor["shape"] for tensor in network_tensors}
-    sources, references = match_names(model, shapes, [], shapes).values(), find_unique_references(model)
-    loaded_ids = {id(references[part.key].tensor) for source in sources for part in source.parts}
-    candidates = {}
-    for name, reference in list_references(pretrained):
-        tensor = reference.tensor
-        # Transformers 5 marks each loaded parameter. PEFT keeps an unused original of each of modules_to_save.
-        is_loaded = id(tensor) in loaded_ids or getattr(tensor, "_is_hf_initialized", False)
-        if not (is_loaded or reference.is_buffer or tensor.requires_grad or ".original_module." in name):
-            shard = get_local_shard(tensor)
-            if is_plain(shard) and shard.numel() and shard.min() != shard.max():
-                candidates[name.replace(".base_layer.", ".")] = reference
-    if not candidates:
-        return {}
-    revision = getattr(pretrained.config, "_commit_hash", None)
-    try:
-        with torch.random.fork_rng(devices=[]):
-            _, report = type(pretrained).from_pretrained(
-                pretrained.name_or_path,
-                revision=revision,
-                local_files_only=True,
-                device_map="meta",
-                output_loading_info=True,
-            )
-    except Exception as error:  # noqa: BLE001 - The constructor may be the user's.
-        logger.warning("missing tensors of the base model are not checked, because it cannot be loaded: %s", error)
-        return {}
-    return {name: reference for name, reference in candidates.items() if name in report["missing_keys"]}
+def _list_file_tensors(pretrained: Any) -> set[str]:
+    """Return the names of the tensors that from_pretrained loads from files, and does not initialize."""
+    # fully_shard and parametrizations derive a class from the model's.
+    model_class: Any = next(base for base in type(pretrained).__mro__ if not base.__module__.startswith("torch."))
+    options = {"revision": getattr(pretrained.config, "_commit_hash", None), "output_loading_info": True}
+    for device in ("meta", "cpu"):  # The package `kernels` refuses the first. The second maps the files into memory.
+        try:
+            with torch.random.fork_rng(devices=[]):
+                loaded, report = model_class.from_pretrained(
+                    pretrained.name_or_path, local_files_only=True, device_map=device, **options
+                )
+            return set(loaded.state_dict()).difference(report["missing_keys"])
+        except Exception as error:  # noqa: BLE001 - The constructor may be the user's.
+            cause = error
+    logger.warning("cannot read the files of the base model %r: %s", pretrained.name_or_path, cause)
+    return set()
 
 
 def _find_trained_model(model: nn.Module) -> tuple[Any, Any]:
@@ -234,9 +133,10 @@ def _list_mismatches(
         yield from _compare_adapter(adapter, commitment["adapter_config"])
     source, revision = pretrained.name_or_path, getattr(pretrained.config, "_commit_hash", None)
     yield from _compare_files(base.get("files", {}), source, revision)
-    # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
-    directory = model_directory or ("" if "adapter_config" in commitment else source)
-    yield from _compare_files(commitment.get("files", {}), directory, revision if directory == source else None)
+    directory, revision = (model_directory, None) if model_directory else (source, revision)
+    if mismatches := list(_compare_files(commitment.get("files", {}), directory, revision)):
+        # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
+        yield from (*mismatches, "pass the directory with the run's tokenizer and code as model_directory")
 
 
 def _compare_transformers_version(recipe_version: str) -> Iterator[str]:
@@ -307,27 +207,28 @@ def _normalize_value(value: Any) -> Any:
 
 
 def _compare_files(hashes: Mapping[str, str], source: str | os.PathLike[str], revision: str | None) -> Iterator[str]:
-    missing_names = []
     for name, expected_hash in hashes.items():
-        # The recipe must not name a file outside the directory.
-        local_name = name if _CHAT_TEMPLATE_NAME.fullmatch(name) else Path(name).name
-        if (path := _find_file(source, local_name, revision)) is None:
-            missing_names.append(name)
-            continue
-        with path.open("rb") as file:
-            if (file_hash := hashlib.file_digest(file, "sha256").hexdigest()) != expected_hash:
-                yield f"{path} has SHA-256 {file_hash}, expected {expected_hash}"
-    if missing_names:
-        message = "the recipe commits to %s, which cannot be checked in %r; see model_directory of Lab"
-        logger.warning(message, ", ".join(missing_names), os.fspath(source))
+        if Path(name).anchor or ".." in Path(name).parts:
+            yield f"the recipe names the file {name!r}, which is outside the model's directory"
+        elif not (paths := _find_files(source, name, revision)):
+            yield f"the recipe commits to the file {name!r}, which {os.fspath(source)!r} lacks"
+        else:
+            for path in paths:
+                with path.open("rb") as file:
+                    file_hash = hashlib.file_digest(file, "sha256").hexdigest()
+                if file_hash != expected_hash:
+                    advice = " (load the model from the directory of one cached revision)" if len(paths) > 1 else ""
+                    yield f"{path} has SHA-256 {file_hash}, expected {expected_hash}{advice}"
 
 
-def _find_file(source: str | os.PathLike[str], name: str, revision: str | None) -> Path | None:
-    """Return the file `name` of a directory, or of a revision of a Hub repository in the local cache."""
-    if source and (path := Path(source) / name).is_file():
-        return path
-    try:
-        cached = sys.modules["huggingface_hub"].try_to_load_from_cache(os.fspath(source), name, revision=revision)
-    except ValueError:  # source is not a repository id.
-        return None
-    return Path(cached) if isinstance(cached, str) else None
+def _find_files(source: str | os.PathLike[str], name: str, revision: str | None) -> list[Path]:
+    """Return the file `name` of a directory, or its different versions in the cached revisions of a Hub repository.
+
+    Recent releases of Transformers do not record the revision that they have loaded, so it may be any of them.
+    """
+    if source and Path(source).is_dir():
+        paths = [Path(source, name)]
+    else:
+        cache = Path(sys.modules["huggingface_hub"].constants.HF_HUB_CACHE, f"models--{source}".replace("/", "--"))
+        paths = [snapshot / name for snapshot in sorted(cache.glob(f"snapshots/{revision or '*'}"))]
+    return list({path.resolve(): path for path in paths if path.is_file()}.values())

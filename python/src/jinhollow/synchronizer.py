@@ -15,6 +15,7 @@ from functools import partial
 from http.client import HTTPResponse
 from typing import Any
 
+from jinhollow.binding import ModelBinding
 from jinhollow.client import Status
 from jinhollow.encoding import EncodedUpdate, iterate_data, read_shapes
 from jinhollow.errors import ApiError, LabRemovedError
@@ -24,7 +25,6 @@ from jinhollow.reporter import Reporter, logger
 from jinhollow.shard import read_roster
 from jinhollow.tensors import Tensors
 from jinhollow.waiter import POLL_SECONDS, NodeWaiter, StoppedError, find_final_error, start_call
-from jinhollow.weights import ModelBinding
 
 # An upload that outlasts its round is cancelled after this fraction of a period. A shorter one gives the link's rate.
 _MIN_CANCELLED_UPLOAD_FRACTION = 1 / 4

@@ -1,8 +1,8 @@
 """Finds and inspects the tensors of a module, which may be wrapped or sharded."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from torch import nn
@@ -30,9 +30,8 @@ class TensorReference(NamedTuple):
         return self.attribute in self.owner._buffers
 
     @property
-    def is_persistent_float_buffer(self) -> bool:
-        is_persistent = self.attribute not in self.owner._non_persistent_buffers_set
-        return self.is_buffer and is_persistent and self.tensor.is_floating_point()
+    def is_persistent(self) -> bool:
+        return self.attribute not in self.owner._non_persistent_buffers_set
 
 
 References = dict[str, TensorReference]
@@ -41,7 +40,7 @@ References = dict[str, TensorReference]
 def list_references(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, TensorReference]]:
     """Yield every parameter and buffer under each name that it would have without wrappers."""
     for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
-        if tensor is not None and tensor.numel() > 0:
+        if tensor is not None and get_shape(tensor).numel() > 0:
             yield prefix + attribute, TensorReference(module, attribute)
     is_wrapper = isinstance(module, DataParallel | DistributedDataParallel)
     for name, child in module._modules.items():
@@ -64,9 +63,34 @@ def is_sharded(tensor: torch.Tensor) -> bool:
     return hasattr(tensor, "device_mesh")
 
 
+def get_shape(tensor: torch.Tensor) -> torch.Size:
+    """Return the shape of the whole tensor. DeepSpeed's ZeRO stage 3 keeps a parameter empty outside its module."""
+    return torch.Size(getattr(tensor, "ds_shape", tensor.shape))
+
+
 def get_local_shard(tensor: torch.Tensor) -> torch.Tensor:
     """Return the part of `tensor` that this rank holds."""
-    return getattr(tensor, "_local_tensor", tensor)
+    return getattr(tensor, "ds_tensor", getattr(tensor, "_local_tensor", tensor))
+
+
+class ShardLocation(NamedTuple):
+    """`values` are the elements from `offsets` on of the whole tensor, if that is viewed with `shape`."""
+
+    values: torch.Tensor
+    offsets: tuple[int, ...]
+    shape: tuple[int, ...]
+
+
+def locate_shard(tensor: Any) -> ShardLocation:
+    """Return a writable view of this rank's part of `tensor`, with at least one dimension."""
+    values = get_local_shard(tensor).detach()
+    if hasattr(tensor, "ds_tensor"):  # The flattened tensor is padded to equal partitions.
+        start = torch.distributed.get_rank(tensor.ds_process_group) * len(values)
+        return ShardLocation(values[: max(tensor.ds_numel - start, 0)], (start,), (tensor.ds_numel,))
+    if tensor.dim() == 0:
+        return ShardLocation(values[None], (0,), (1,))
+    offsets = tensor.__create_chunk_list__()[0].offsets if is_sharded(tensor) else [0] * tensor.dim()
+    return ShardLocation(values, tuple(offsets), tuple(tensor.shape))
 
 
 def supports_arithmetic(tensor: torch.Tensor) -> bool:
@@ -75,24 +99,25 @@ def supports_arithmetic(tensor: torch.Tensor) -> bool:
 
 
 def is_finite(tensor: torch.Tensor) -> bool:
-    """Report whether this rank's part of `tensor` has neither NaN nor infinity, without allocating a mask."""
-    shard = get_local_shard(tensor.detach())
+    """Report whether this rank's part of `tensor` has neither NaN nor infinity. A quantized tensor is not read."""
+    shard = get_local_shard(tensor).detach()
     if shard.is_sparse:
         shard = shard._values()
-    if shard.numel() == 0 or not supports_arithmetic(shard):
+    if not (is_plain(shard) and supports_arithmetic(shard)):
         return True
     return bool(torch.stack(shard.aminmax()).isfinite().all())
 
 
-def _has_strided_storage(tensor: torch.Tensor) -> bool:
+def is_plain(tensor: torch.Tensor) -> bool:
+    """Report whether `tensor` stores values directly, unlike an empty, sparse, quantized or offloaded one."""
     is_strided = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
-    return is_strided and tensor.numel() > 0 and not tensor.is_meta
+    return is_strided and tensor.numel() > 0 and not tensor.is_meta and not tensor.is_quantized
 
 
 def is_integral(tensor: torch.Tensor) -> bool:
     """Report whether `tensor` is a dense integer or boolean tensor, and not a quantized one."""
-    is_dense = is_sharded(tensor) or _has_strided_storage(tensor)
-    return is_dense and not (tensor.is_floating_point() or tensor.is_complex() or tensor.is_quantized)
+    is_dense = is_sharded(tensor) or is_plain(tensor)
+    return is_dense and not (tensor.is_floating_point() or tensor.is_complex())
 
 
 def count_spanned_elements(tensor: torch.Tensor) -> int:
@@ -103,7 +128,7 @@ def count_spanned_elements(tensor: torch.Tensor) -> int:
 
 def has_internal_overlap(tensor: torch.Tensor) -> bool:
     """Report whether elements of `tensor` share memory, as after expand, meshgrid or unfold."""
-    if not _has_strided_storage(tensor):
+    if not is_plain(tensor):
         return False
     is_expanded = any(size > 1 and stride == 0 for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
     return is_expanded or count_spanned_elements(tensor) < tensor.numel()
@@ -126,7 +151,7 @@ def find_aliased_keys(references: References) -> tuple[str, str] | None:
     spans = []
     for key, reference in references.items():
         shard = get_local_shard(reference.tensor)
-        if _has_strided_storage(shard):
+        if is_plain(shard):
             end = shard.data_ptr() + count_spanned_elements(shard) * shard.itemsize
             spans.append((str(shard.device), shard.data_ptr(), key, end, shard))
     spans.sort()
@@ -149,27 +174,19 @@ def _select_bytes(mask: torch.Tensor, tensor: torch.Tensor, offset: int) -> torc
     return mask.as_strided([*tensor.shape, tensor.itemsize], [*strides, 1], offset)
 
 
-def compute_checksums(tensors: Iterable[torch.Tensor]) -> list[float]:
-    """Return values that change when this rank's parts of `tensors` do."""
-    return [float(get_local_shard(tensor.detach()).float().sum().nan_to_num()) for tensor in tensors]
+class HostCopy:
+    """A copy of a small tensor in host memory. Its creation does not wait for the GPU."""
 
+    def __init__(self, tensor: torch.Tensor) -> None:
+        self._copy = tensor.to("cpu", non_blocking=tensor.is_cuda, copy=True)
+        self._event = torch.cuda.current_stream(tensor.device).record_event() if tensor.is_cuda else None
 
-class BufferBackup:
-    """Host copies of the persistent buffers in `references` that are finite."""
+    @property
+    def is_ready(self) -> bool:
+        return self._event is None or self._event.query()
 
-    def __init__(self, references: References) -> None:
-        self._copies = {
-            key: (reference, get_local_shard(reference.tensor.detach()).to("cpu", copy=True))
-            for key, reference in references.items()
-            if reference.is_persistent_float_buffer and not reference.tensor.is_meta and is_finite(reference.tensor)
-        }
-
-    def restore_nonfinite(self) -> list[str]:
-        """Restore each buffer that holds NaN or infinity, and return their keys."""
-        keys = []
-        for key, (reference, copy) in self._copies.items():
-            shard = None if reference.tensor is None else get_local_shard(reference.tensor.detach())
-            if shard is not None and shard.shape == copy.shape and not is_finite(shard):
-                shard.copy_(copy)
-                keys.append(key)
-        return keys
+    def read_values(self) -> Any:
+        """Wait for the copy, but not for later kernels, and return it as by Tensor.tolist."""
+        if self._event:
+            self._event.synchronize()
+        return self._copy.tolist()

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from jinhollow.reporter import logger
 
-_MAX_RESTORE_COUNT = 2
+_MAX_FAULTY_ROUND_COUNT = 2
 
 
 class Contents(enum.Enum):
@@ -65,7 +65,8 @@ class WeightState:
         self.has_backup = False
         self._submitted = _Work()  # in the snapshot on the present base
         self._backup_seconds = 0.0
-        self._restore_count = 0  # since the backup
+        self._faulty_round_count = 0  # since the backup
+        self._has_fault = False  # in the present round
         self._base_hash: str | None = None
         self._has_base_moved = False
 
@@ -88,20 +89,21 @@ class WeightState:
 
     def record_backup(self) -> None:
         """Record that the snapshot of a round that did not move the base has been saved."""
-        self.has_backup, self._backup_seconds, self._restore_count = True, self._submitted.seconds, 0
+        self.has_backup, self._backup_seconds, self._faulty_round_count = True, self._submitted.seconds, 0
 
     def invalidate_weights(self, cause: str) -> None:
         if self.contents != Contents.INVALID:
             source = "weights of the last valid update" if self.has_backup else "certified weights"
             logger.warning("%s; continuing from the %s", cause, source)
-        self.contents = Contents.INVALID
+        self.contents, self._has_fault = Contents.INVALID, True
         self.forget_steps()
 
     def adopt_base(self, base_hash: str, ending: Ending, *, is_rolled_back: bool = False) -> None:
         """Start the load that follows the end of an update."""
         has_moved, submitted, self._submitted = base_hash != self._base_hash, self._submitted, _Work()
         self._has_base_moved |= has_moved and self._base_hash is not None
-        self._base_hash = base_hash
+        self._faulty_round_count += self._has_fault or ending == Ending.DISCARDED
+        self._base_hash, self._has_fault = base_hash, False
         self.has_backup &= not has_moved and not is_rolled_back
         if self.contents == Contents.TRAINED and ending != Ending.DISCARDED:
             if ending == Ending.POSTPONED:
@@ -120,10 +122,9 @@ class WeightState:
 
     def start_restore(self) -> None:
         """Start a load of the backup, or of the base if there is none or it has not ended the faults."""
-        if self.has_backup and self._restore_count >= _MAX_RESTORE_COUNT:
+        if self.has_backup and self._faulty_round_count > _MAX_FAULTY_ROUND_COUNT:
             logger.warning("dropping the work of the earlier rounds, which may cause the faults")
             self.has_backup = False
-        self._restore_count += 1
         self._start_load(Source.BACKUP if self.has_backup else Source.BASE)
 
     def start_base_load(self) -> None:

@@ -121,7 +121,9 @@ def _encode_standings(config: Config, standings: Any) -> bytes:
     records = []
     for standing in check_list(standings, "standings"):
         check_keys(standing, "a standing", _STANDING_FIELD_SIZES)
-        records.append(b"".join(encode_integer(standing[key], key, size) for key, size in _STANDING_FIELD_SIZES.items()))
+        records.append(
+            b"".join(encode_integer(standing[key], key, size) for key, size in _STANDING_FIELD_SIZES.items())
+        )
         require(standing["participant"] < len(config.members), f"participant {standing['participant']} is not a member")
         require((standing["reputation"], standing["harm"]) != (255, 0), "standings lists an initial standing")
     participants = [standing["participant"] for standing in standings]
