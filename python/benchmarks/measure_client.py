@@ -1,91 +1,154 @@
-"""Time one lab's client on a model of linear layers. The other three labs send prepared updates.
+"""Measure what the client adds to the training of a Llama.
 
-A step only adds a fixed gradient, so the figures contain no training.
+`step` trains on 8,192 tokens per step, alternately without and with a Lab, through four real nodes. The other three labs
+send prepared updates. `scaling` needs no node: it times each operation of the client on models of several sizes.
 """
 
 import argparse
+import copy
+import io
 import logging
-import resource
 import statistics
 import tempfile
-import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 import safetensors.torch
 import torch
-from localnet import Node, build_binary, run_localnet
-from torch import nn
+from localnet import build_binary, run_localnet
+from measure_large_model import SIZES, create_model
 
 import jinhollow
+from jinhollow.exchange import Load, ModelOptions, WeightExchange
+from jinhollow.optimizers import Optimizers
+from jinhollow.replicas import Replicas
 
-ROUND_COUNT = 4
-HOOK_STEP_COUNT = 2000
-
-
-def measure_step_seconds(optimizer: torch.optim.Optimizer) -> float:
-    start_time = time.perf_counter()
-    for _ in range(HOOK_STEP_COUNT):
-        optimizer.step()
-    return (time.perf_counter() - start_time) / HOOK_STEP_COUNT
+BATCH_SHAPE = (8, 1024)
+REPEAT_COUNT = 3
+EMPTY_STEP_COUNT = 20
 
 
-def measure_longest_pause(stopped: threading.Event, pauses: list[float]) -> None:
-    """Append the longest time for which another thread held the interpreter lock."""
-    longest = 0.0
-    while not stopped.is_set():
+class Samples:
+    """Durations in seconds, by label."""
+
+    def __init__(self) -> None:
+        self.seconds: defaultdict[str, list[float]] = defaultdict(list)
+
+    @contextmanager
+    def measure_block(self, label: str, operation_count: int = 1) -> Iterator[None]:
+        synchronize: Any = torch.cuda.synchronize if torch.cuda.is_initialized() else lambda: None
+        synchronize()
         start_time = time.perf_counter()
-        time.sleep(0.001)
-        longest = max(longest, time.perf_counter() - start_time)
-    pauses.append(longest)
+        yield
+        synchronize()
+        self.seconds[label].append((time.perf_counter() - start_time) / operation_count)
+
+    def print_table(self, parameter_count: int) -> None:
+        print(f"{parameter_count:,} parameters")
+        for label, seconds in self.seconds.items():
+            median, minimum, maximum = (1e3 * select(seconds) for select in (statistics.median, min, max))
+            per_parameter = 1e6 * median / parameter_count
+            print(f"  {label}: {median:.2f} ms ({minimum:.2f} to {maximum:.2f}), {per_parameter:.4f} ns per parameter")
 
 
-def measure_rounds(model: nn.Module, nodes: list[Node]) -> dict[str, list[float]]:
-    samples: dict[str, list[float]] = defaultdict(list)
-    optimizer = torch.optim.SGD(model.parameters(), lr=1)
-    plain_seconds = measure_step_seconds(optimizer)
-    with jinhollow.Lab(model, optimizer, steps_per_round=HOOK_STEP_COUNT + 1, client=nodes[0].create_client()) as lab:
-        for round_number in range(1, ROUND_COUNT + 1):
+class ZeroStream(io.BufferedIOBase):
+    def readinto(self, buffer: Any) -> int:
+        buffer[:] = bytes(len(buffer))
+        return len(buffer)
+
+
+def run_steps(model: Any, optimizer: torch.optim.Optimizer, step_count: int) -> None:
+    is_cuda = model.device.type == "cuda"
+    for _ in range(step_count):
+        tokens = torch.randint(model.config.vocab_size, BATCH_SHAPE, device=model.device)
+        for batch in [tokens] if is_cuda else tokens.split(1):  # A CPU accumulates, which needs less memory.
+            with torch.autocast("cuda", torch.bfloat16, enabled=is_cuda):
+                loss = model(batch, labels=batch).loss
+            loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def measure_step(size: str, device: str, dtype: torch.dtype) -> None:
+    models = [create_model(size).to(device, dtype)]
+    models.append(copy.deepcopy(models[0]))
+    optimizers = [torch.optim.AdamW(model.parameters(), lr=1e-4, fused=True) for model in models]
+    samples, step_count = Samples(), 1 if device == "cpu" else 100
+    with (
+        tempfile.TemporaryDirectory() as name,
+        run_localnet(build_binary(Path(name)), Path(name), models[0], lab_count=4, round_seconds=1200) as nodes,
+    ):
+        steps_per_round, client = step_count + EMPTY_STEP_COUNT + 1, nodes[0].create_client()
+        for model, optimizer in zip(models, optimizers, strict=True):
+            run_steps(model, optimizer, 1)
+        lab = jinhollow.Lab(models[1], optimizers[1], steps_per_round=steps_per_round, client=client)
+        for round_number in range(1, REPEAT_COUNT + 1):
+            for model, optimizer, label in zip(models, optimizers, ("without Lab", "with Lab"), strict=True):
+                with samples.measure_block(f"step {label}", step_count):
+                    run_steps(model, optimizer, step_count)
+                with samples.measure_block(f"optimizer.step() without gradients, {label}", EMPTY_STEP_COUNT):
+                    for _ in range(EMPTY_STEP_COUNT):
+                        optimizer.step()
             for node in nodes[1:]:
-                update = {name: 0.001 * torch.randn_like(tensor) for name, tensor in model.state_dict().items()}
+                update = {name: 1e-4 * torch.randn(tensor.shape) for name, tensor in models[0].named_parameters()}
                 node.create_client().publish_update(round_number, safetensors.torch.save(update))
-            samples["hook per step"].append(measure_step_seconds(optimizer) - plain_seconds)
-            for parameter in model.parameters():
-                parameter.grad = 0.001 * torch.randn_like(parameter)
-            stopped = threading.Event()
-            monitor = threading.Thread(
-                target=measure_longest_pause, args=(stopped, samples["longest interpreter pause"])
-            )
-            monitor.start()
-            start_time, start_usage = time.perf_counter(), resource.getrusage(resource.RUSAGE_SELF)
-            optimizer.step()
-            samples["publishing step"].append(time.perf_counter() - start_time)
-            samples["CPU of that step"].append(sum(resource.getrusage(resource.RUSAGE_SELF)[:2]) - sum(start_usage[:2]))
-            stopped.set()
-            monitor.join()
+            optimizers[1].step()
             timings = lab.timings[round_number]
-            samples["copying in the training thread"].append(timings.publish_seconds + timings.load_seconds)
-            optimizer.zero_grad()
-    return samples
+            samples.seconds["copying out and in, per round"].append(timings.publish_seconds + timings.load_seconds)
+        lab.abort()
+    samples.print_table(models[0].num_parameters())
+    plain_step, plain_hooks, lab_step, lab_hooks, _ = map(statistics.median, samples.seconds.values())
+    print(
+        f"hooks: {(lab_hooks - plain_hooks) / plain_step:.2%} of a step; whole steps: {lab_step / plain_step - 1:+.2%}"
+    )
+
+
+def measure_operations(size: str, device: str, dtype: torch.dtype) -> None:
+    with torch.device("meta"):
+        model = create_model(size).to(dtype)
+    for parameter in model.to_empty(device=device).parameters():
+        parameter.detach().fill_(0.5)
+    tensors = [{"name": name, "shape": list(tensor.shape)} for name, tensor in model.named_parameters()]
+    waiter = mock.Mock(retry_request=lambda _: {"model": {"tensors": tensors}})
+    optimizers, options = Optimizers(model, torch.optim.SGD(model.parameters())), ModelOptions((), {}, None, None, None)
+    exchange, samples = WeightExchange(optimizers, Replicas(model, None), waiter, print, options), Samples()
+    assert exchange.host
+    binding, snapshot, base = exchange.binding, exchange.host.snapshot, exchange.binding.allocate_base()
+    for index in range(REPEAT_COUNT + 1):
+        if index == 1:  # The first pass has touched all memory.
+            samples.seconds.clear()
+        with samples.measure_block("reading a model, in the background"):
+            binding.read_base(ZeroStream(), {tensor["name"]: tensor["shape"] for tensor in tensors}, base)
+        with samples.measure_block("snapshot"):
+            exchange.take_snapshot(base)
+        with samples.measure_block("computing an update, in the background"):
+            deque(binding.encode_update(base, snapshot, 1), maxlen=0)
+        load = Load(base, is_certified=False, origin=snapshot, backup=None, follows_refusal=False)
+        with samples.measure_block("load with overlap"), exchange.load_weights(1, load, is_new_round=True):
+            pass
+        with samples.measure_block("checks, per step", REPEAT_COUNT):
+            for _ in range(REPEAT_COUNT):
+                exchange.begin_step()
+                exchange.end_step(1)
+    samples.print_table(model.num_parameters())
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--layers", type=int, default=40)
-    parser.add_argument("--width", type=int, default=1000)
+    parser.add_argument("mode", choices=["step", "scaling"])
+    parser.add_argument("sizes", nargs="+", choices=SIZES)
+    parser.add_argument("--device", default="cpu")
+    parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32")
     arguments = parser.parse_args()
     logging.getLogger("jinhollow").addHandler(logging.NullHandler())
-    torch.set_num_threads(1)
-    model = nn.Sequential(*(nn.Linear(arguments.width, arguments.width) for _ in range(arguments.layers)))
-    with (
-        tempfile.TemporaryDirectory() as name,
-        run_localnet(build_binary(Path(name)), Path(name), model, lab_count=4, round_seconds=120) as nodes,
-    ):
-        for label, seconds in measure_rounds(model, nodes).items():
-            print(
-                f"{label}: {1000 * statistics.median(seconds):.3f} ms ({1000 * min(seconds):.3f} to {1000 * max(seconds):.3f})"
-            )
+    for size in arguments.sizes:
+        measure = measure_step if arguments.mode == "step" else measure_operations
+        measure(size, arguments.device, getattr(torch, arguments.dtype))
 
 
 if __name__ == "__main__":

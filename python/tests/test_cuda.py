@@ -1,11 +1,15 @@
 """The client on a GPU, through real nodes."""
 
 import copy
+import os
+from pathlib import Path
 
 import pytest
 import torch
-from support import StartNetwork, Trainer, create_model, flatten_weights, get_weights, run_labs
+from ranks import start_ranks
+from support import StartNetwork, Trainer, create_model, flatten_weights, get_weights, run_labs, start_thread
 from torch import nn
+from torch.distributed import fsdp
 
 import jinhollow
 
@@ -46,6 +50,11 @@ class Job:
         with torch.cuda.graph(graph):
             self.run_step()
         return graph
+
+
+def has_learned(job: Job, initial: nn.Module) -> bool:
+    inputs = torch.randn(1000, 32)
+    return bool(compute_loss(job.model.cpu(), inputs, TEACHER) < 0.3 * compute_loss(initial, inputs, TEACHER))
 
 
 @pytest.mark.parametrize(("dtype", "overlap"), [(torch.float32, False), (torch.bfloat16, True)])
@@ -90,35 +99,129 @@ def test_graph_replays_are_published(start_network: StartNetwork, caplog: pytest
                 lab.run_step(graphs[index].replay)
 
     run_labs(nodes, train_lab)
-    certified, inputs = flatten_weights(get_weights(nodes[0].create_client(), 4)), torch.randn(1000, 32)
+    certified = flatten_weights(get_weights(nodes[0].create_client(), 4))
     for job, lab in zip(jobs, labs, strict=True):
         assert [result.accepted for result in lab.results] == [True] * 4
         assert torch.equal(flatten_weights(job.model), certified)
-    assert compute_loss(jobs[0].model.cpu(), inputs, TEACHER) < 0.3 * compute_loss(initial, inputs, TEACHER)
-    assert "overwritten" not in caplog.text
+    assert has_learned(jobs[0], initial)
 
 
-def test_steps_rarely_wait_for_gpu_and_overwrite_is_found(
-    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, recwarn: pytest.WarningsRecorder
-) -> None:
+def test_graph_with_momentum_recovers_from_nan(start_network: StartNetwork) -> None:
+    initial = create_regression_model()
+    client, job = start_network(initial)[0].create_client(), Job(initial)
+    job.optimizer = torch.optim.SGD(job.model.parameters(), lr=0.3, momentum=0.9)
+    graph, lab = job.capture_step(), jinhollow.Lab(job.model, job.optimizer, client=client)
+    for step in range(200):
+        job.inputs.normal_().mul_(torch.nan if step == 5 else 1)
+        lab.run_step(graph.replay)
+        torch.cuda.synchronize()
+    lab.abort()
+    assert has_learned(job, initial)
+
+
+@pytest.mark.parametrize("has_scaler", [False, True])
+def test_steps_do_not_wait_for_gpu(start_network: StartNetwork, has_scaler: bool) -> None:
     initial = create_regression_model()
     client, job = start_network(initial)[0].create_client(), Job(initial, fused=True)
-    lab = jinhollow.Lab(job.model, job.optimizer, steps_per_round=103, overlap=True, client=client)
-    job.run_step()
-    torch.cuda.set_sync_debug_mode("warn")
-    for _ in range(100):
-        job.run_step()
-    torch.cuda.set_sync_debug_mode("default")
-    assert sum("synchronizing" in str(warning.message) for warning in recwarn) <= 10
+    lab, scaler = jinhollow.Lab(job.model, job.optimizer, client=client), torch.amp.GradScaler(enabled=has_scaler)
 
-    for parameter in job.model.parameters():
-        parameter.data.normal_()
-    for _ in range(2):
+    def run_step() -> None:
+        job.optimizer.zero_grad()
+        scaler.scale(loss := compute_loss(job.model, job.inputs, job.teacher)).backward()
+        lab.record_loss(loss)
+        scaler.step(job.optimizer)
+        scaler.update()
+
+    for _ in range(20):
+        run_step()
+    torch.cuda.set_sync_debug_mode("error")
+    try:
+        for _ in range(100):
+            run_step()
+        torch.cuda._sleep(1 << 31)  # About a second, during which the step must return.
+        sleep_end = torch.cuda.current_stream().record_event()
+        run_step()
+        assert not sleep_end.query()
+    finally:
+        torch.cuda.set_sync_debug_mode("default")
+        lab.abort()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_change_of_one_bit_raises_before_it_is_published(start_network: StartNetwork, dtype: torch.dtype) -> None:
+    initial = nn.Sequential(nn.Linear(32, 1 << 15), nn.ReLU(), nn.Linear(1 << 15, 32))
+    client, job = start_network(initial)[0].create_client(), Job(initial.to(dtype))
+    job.inputs, job.teacher = job.inputs.to(dtype), job.teacher.to(dtype)
+    lab = jinhollow.Lab(job.model, job.optimizer, steps_per_round=51, client=client)
+    for _ in range(50):
+        with lab.edit_weights():
+            job.model[0].weight.clamp_(-0.1, 0.1)
         job.run_step()
+    weight = job.model[2].weight.data.view(-1)
+    weight.view(torch.int32 if dtype == torch.float32 else torch.int16)[weight.argmax()] ^= 1
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"'2\.weight' was changed outside"), lab:
+        job.run_step()
+    assert not client.get_status().published
+
+
+def test_loop_that_skips_nonfinite_losses_recovers(start_network: StartNetwork) -> None:
+    initial = create_regression_model()
+    client, job = start_network(initial)[0].create_client(), Job(initial)
+    lab = jinhollow.Lab(job.model, job.optimizer, client=client)
+    for iteration in range(200):
+        job.optimizer.zero_grad()
+        if (loss := compute_loss(job.model, job.inputs.normal_(), job.teacher)).isfinite():
+            (loss * (torch.inf if iteration == 5 else 1)).backward()
+            job.optimizer.step()
     lab.abort()
-    assert "overwritten" in caplog.text
-    assert lab.published_round == 0
-    assert (flatten_weights(job.model) - flatten_weights(initial)).abs().max() < 0.1
+    assert has_learned(job, initial)
+
+
+def test_load_and_snapshot_need_little_gpu_memory(start_network: StartNetwork) -> None:
+    model = nn.Embedding(1 << 16, 1 << 10)  # 256 MiB
+    nodes = start_network(model, round_seconds=600)
+    optimizer = torch.optim.SGD(model.cuda().parameters())
+    model.weight.grad = torch.randn_like(model.weight)
+    torch.cuda.reset_peak_memory_stats()
+    allocated_bytes, client = torch.cuda.memory_allocated(), nodes[0].create_client()
+    lab = jinhollow.Lab(model, optimizer, steps_per_round=1, overlap=True, evaluate=lambda *_: None, client=client)
+    lab.run_step(optimizer.step)
+    lab.abort()
+    assert lab.published_round == 1 and torch.cuda.max_memory_allocated() - allocated_bytes < 64 << 20
+
+
+def run_job(mode: str) -> tuple[torch.Tensor, list[int]]:
+    rank_count, model = int(os.environ["WORLD_SIZE"]), create_model()
+    torch.cuda.set_device(int(os.environ["RANK"]) % torch.cuda.device_count())
+    # NCCL needs one GPU per rank.
+    torch.distributed.init_process_group("nccl" if rank_count <= torch.cuda.device_count() else "gloo")
+    model.cuda()
+    if mode == "ddp":
+        model = nn.parallel.DistributedDataParallel(model)
+    elif mode != "backward":
+        offload = fsdp.CPUOffloadPolicy() if mode == "offload" else fsdp.OffloadPolicy()
+        fsdp.fully_shard(model, mp_policy=fsdp.MixedPrecisionPolicy(torch.bfloat16), offload_policy=offload)
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
+    if mode == "backward":  # The Lab then synchronizes in the GPU's autograd thread.
+        optimizers = {parameter: torch.optim.AdamW([parameter], lr=0.003) for parameter in model.parameters()}
+        for parameter in optimizers:
+            parameter.register_post_accumulate_grad_hook(lambda tensor: optimizers[tensor].step())
+        optimizer.optimizer_dict, optimizer.step = optimizers, lambda: None
+    trainer = Trainer(None, 9, model, lambda model, batch: model(batch.cuda()), optimizer, overlap=True).run_rounds(2)
+    weights = {name.removeprefix("module."): tensor.cuda() for name, tensor in model.named_parameters()}
+    return flatten_weights(weights), trainer.list_accepted_rounds()
+
+
+@pytest.mark.parametrize("mode", ["ddp", "fsdp2", "offload", "backward"])
+def test_job_ends_with_certified_weights(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
+    nodes = start_network(create_model())
+    rank_count = {"ddp": 2, "backward": 1}.get(mode, min(torch.cuda.device_count(), 2))
+    with start_ranks(nodes[0], tmp_path, rank_count, run_job, mode) as wait_for_ranks:
+        others = start_thread(run_labs, nodes[1:], lambda client, seed: Trainer(client, seed).run_rounds(2))
+        results = wait_for_ranks()
+    others.result()
+    certified = flatten_weights(get_weights(nodes[0].create_client(), 2))
+    assert results[0][1] == [1, 2] and all(torch.equal(weights, certified) for weights, _ in results)
 
 
 def test_skipped_fused_steps_do_not_count(start_network: StartNetwork) -> None:
