@@ -9,7 +9,9 @@ import (
 // AddRounds stores the longest sequence of rounds that verify and extend the chain, with a few fsyncs in all, and then
 // moves the head once. decisions and models hold consecutive rounds. Its only errors are those of the disk.
 func (c *Chain) AddRounds(decisions []certificate.Decision, models []certificate.Model) error {
-	// The signatures are checked without the mutex, which the event loop takes.
+	// A second copy of a batch waits here, and then needs no verification. That runs without writeMutex, which the event loop takes.
+	c.batchMutex.Lock()
+	defer c.batchMutex.Unlock()
 	_, decisions, models = c.GetHead().followRounds(decisions, models, func(head *Head, decision certificate.Decision, model certificate.Model) bool {
 		return decision.Verify(head.Config) == nil && model.Verify(head.Config, decision.Statement) == nil
 	})

@@ -21,6 +21,7 @@ var ErrInvalid = errors.New("invalid certificate")
 // Chain is safe for concurrent use.
 type Chain struct {
 	fileSystem store.FS
+	batchMutex sync.Mutex // taken before writeMutex
 	writeMutex sync.Mutex
 	archive    atomic.Pointer[store.Archive]
 	head       atomic.Pointer[Head]
