@@ -28,7 +28,7 @@ from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options
 from jinhollow.scheduler import RoundScheduler
 from jinhollow.shard import Shard
-from jinhollow.termination import EXIT_CODE, GRACE_SECONDS, watcher
+from jinhollow.termination import EXIT_CODE, INTERRUPT_SECONDS, watcher
 from jinhollow.waiter import wait_until_current
 from jinhollow.weightstate import Contents
 
@@ -36,6 +36,8 @@ from jinhollow.weightstate import Contents
 _EVALUATION_ERROR_SECONDS = 30.0
 # An interrupted sharded model cannot be published, so a step has until shortly before the usual SIGKILL, after 30 s.
 _SHARDED_INTERRUPT_SECONDS = 25.0
+# The time that a program's own handler has to stop the loop. That of transformers waits 3 s before its checkpoint.
+_HANDLER_SECONDS = 4.0
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
 Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
@@ -162,7 +164,7 @@ class Lab:
         self._exit_time = 0.0
         if dataset is not None:
             dataset.set_default_rank(self._control.rank, self._control.rank_count)
-        watcher.add_owner(self, GRACE_SECONDS if replicas.is_complete else _SHARDED_INTERRUPT_SECONDS)
+        watcher.add_owner(self, INTERRUPT_SECONDS if replicas.is_complete else _SHARDED_INTERRUPT_SECONDS)
         try:
             waiter = wait_until_current(self._control, client)
             model_options = ModelOptions(local, ties or {}, master_weights, recipe, model_directory)
@@ -334,7 +336,7 @@ class Lab:
         if self._raise_deferred_error() and self._state == _State.OPEN:
             logger.warning("round %d: received SIGTERM; publishing the last steps and stopping", self.round)
             watcher.acknowledge_signal()
-            self._state, self._exit_time = _State.TERMINATING, time.monotonic() + GRACE_SECONDS
+            self._state, self._exit_time = _State.TERMINATING, time.monotonic() + _HANDLER_SECONDS
             self._exchange.begin_close()
             self._call_leader(Leader.begin_termination)
         action = self._call_leader(Leader.choose_action)
@@ -346,6 +348,7 @@ class Lab:
         action_value, *state = self._control.broadcast_integers(message)
         if action_value == Action.FAIL:
             self._raise_deferred_error()
+            raise ConnectionError("an earlier exception has left this rank out of step with rank 0")
         self.round, self.published_round, self._has_loaded_certified_weights = state[0], state[1], bool(state[2])
         return Action(action_value)
 
@@ -405,12 +408,16 @@ class Lab:
         """Return the exception that this rank raises once the load is complete."""
         metrics, error = {}, None
         try:
-            with self._exchange.hold_certified_weights(load), self._share_evaluation_error():
-                metrics = _convert_evaluation(evaluate(self._model, self.round - 1))
-        except BaseException as raised:  # noqa: BLE001 - The caller raises it.
-            if not self._control.is_connected and not self._replicas.is_complete:
-                raise (raised.__context__ or raised) from None  # The weights cannot be restored.
-            error = raised
+            with self._exchange.hold_certified_weights(load):
+                try:
+                    with self._share_evaluation_error():
+                        metrics = _convert_evaluation(evaluate(self._model, self.round - 1))
+                except BaseException as raised:  # noqa: BLE001 - The caller raises it.
+                    error = raised
+        except Exception as restore_error:
+            if error:  # It has left the ranks out of step, so a sharded model cannot be restored.
+                raise error from restore_error
+            raise
         if metrics and self._leader and not self._control.has_deferred_error:
             if name := next(filter(metrics.__contains__, _LOSS_NAMES), None):
                 self.report_validation_loss(metrics[name])

@@ -12,8 +12,8 @@ import time
 from contextlib import suppress
 
 EXIT_CODE = 128 + signal.SIGTERM
-GRACE_SECONDS = 5.0
-"""The time that a step has to notice the signal, and then the time that a program's handler has to stop the loop."""
+INTERRUPT_SECONDS = 3.0
+"""The time that a step has to notice the signal. The rest of 10 s is for the next round and the process's exit."""
 
 
 class _Watcher:
@@ -31,7 +31,7 @@ class _Watcher:
         """Whether the program has no handler of its own, and so expects the signal to end the process."""
         return signal.getsignal(signal.SIGTERM) == self._handle_signal
 
-    def add_owner(self, owner: object, interrupt_seconds: float = GRACE_SECONDS) -> None:
+    def add_owner(self, owner: object, interrupt_seconds: float = INTERRUPT_SECONDS) -> None:
         """The default action raises SystemExit unless the signal is acknowledged within `interrupt_seconds`."""
         if threading.current_thread() is not threading.main_thread():
             return
