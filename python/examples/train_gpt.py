@@ -18,16 +18,14 @@ arguments = parser.parse_args()
 
 recipe = Recipe.decode(arguments.recipe.read_bytes())
 corpus = Corpus(arguments.text, recipe)
-sequences: Any = corpus.training_sequences
-sequences = jinhollow.RoundDataset(sequences)  # Jinhollow
+data: Any = corpus.training_sequences
+data = jinhollow.RoundDataset(data)  # Jinhollow
 model = GPT(recipe).to("cuda" if torch.cuda.is_available() else "cpu")
 optimizer = torch.optim.AdamW(model.parameters(), lr=recipe.learning_rate)
 step_count = recipe.steps_per_round
-lab = jinhollow.Lab(
-    model, optimizer, dataset=sequences, steps_per_round=step_count, recipe=recipe.encode()
-)  # Jinhollow
+lab = jinhollow.Lab(model, optimizer, dataset=data, steps_per_round=step_count, recipe=recipe.encode())  # Jinhollow
 
-for batch in islice(torch.utils.data.DataLoader(sequences, recipe.batch_size), arguments.rounds * step_count):
+for batch in islice(torch.utils.data.DataLoader(data, recipe.batch_size), arguments.rounds * step_count):
     loss = model(batch)
     lab.record_loss(loss)  # Jinhollow
     optimizer.zero_grad()

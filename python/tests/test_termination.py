@@ -69,7 +69,8 @@ lab.close()
     ids=["no handler", "own handler"],
 )
 def test_plain_loop_publishes_and_exits(start_network: StartNetwork, exit_codes: dict[str, int]) -> None:
-    nodes = start_network(INITIAL, lab_count=len(exit_codes) + 1)  # The last lab keeps the round open.
+    # The last lab keeps round 1 open while the jobs run one after another.
+    nodes = start_network(INITIAL, lab_count=len(exit_codes) + 1, round_seconds=3600)
     for node, (mode, exit_code) in zip(nodes, exit_codes.items(), strict=False):
         options = {"cwd": Path(__file__).parent, "env": node.get_environment(), "stdout": subprocess.PIPE}
         with subprocess.Popen([sys.executable, "-c", SCRIPT, mode], **options) as process, ExitStack() as stack:
@@ -160,7 +161,7 @@ def measure_termination(stack: str, signalled_ranks: tuple[int, ...], options: d
 def test_job_publishes_and_stops_in_training_and_in_wait(
     start_network: StartNetwork, tmp_path: Path, stack: str, rank_count: int, signalled_ranks: tuple[int, ...]
 ) -> None:
-    nodes = start_network(create_language_model() if stack.startswith("trainer") else INITIAL)
+    nodes = start_network(create_language_model() if stack.startswith("trainer") else INITIAL, round_seconds=3600)
     for node, options in zip(nodes, ({}, {"steps_per_round": 3}), strict=False):
         with start_ranks(node, tmp_path, rank_count, measure_termination, stack, signalled_ranks, options) as wait:
             endings, seconds = zip(*wait(), strict=True)
