@@ -115,7 +115,7 @@ func (h *holders) readAttestations(now time.Duration) {
 	// has passed.
 	d.substituteLoad = max(d.substituteLoad, h.Layout.ComputeLoad(active))
 	if lateness := now - dueAt - h.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
-		d.needed |= h.getReach(depth, lateness, h.Layout.GetNodeCount())
+		d.needed |= h.getReach(depth, lateness)
 	}
 }
 

@@ -175,13 +175,3 @@ func TestHolderThatRefusesAnUpdateIsReplacedAtOnce(t *testing.T) {
 	f.advance(600*millisecond, peer)
 	f.requireStored(lightLab, primaryChunks|1<<9)
 }
-
-func TestIdleNodeTakesAnyUnendorsedPieceLateInTheGracePeriod(t *testing.T) {
-	f, peer := newHolder(t)
-	f.closeRound(lightLab)
-	f.announce(peer, allChunks, lightLab)
-	f.advance(f.timing.Grace()/2-time.Second, peer)
-	f.requireStored(lightLab, 0xffe0)
-	f.advance(2*time.Second, peer)
-	f.requireStored(lightLab, allChunks)
-}

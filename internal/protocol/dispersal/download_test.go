@@ -39,9 +39,8 @@ func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *test
 	}
 	f.advance(time.Second, peer)
 	f.requireStored(lightLab, primaryChunks|1<<9|1<<7)
-	// The node is not among the first 2f+1 holders of stripes 0 to 4, which counts in the first half of the grace period.
-	f.advance(f.timing.Grace()/2-f.now-millisecond, peer)
-	f.requireStored(lightLab, 0xfee0)
+	f.advance(3*f.timing.HolderTimeout(), peer)
+	f.requireStored(lightLab, allChunks&^(1<<8))
 	f.requireUnavailable()
 }
 
@@ -135,7 +134,7 @@ func TestFetchingResumesAfterEndorsementsAreRetracted(t *testing.T) {
 	f.requireStored(lightLab, primaryChunks)
 	f.dag.resolved.Remove(lattice.Slot(lightLab))
 	f.advance(time.Second, peer)
-	f.requireStored(lightLab, 0xffe0)
+	f.requireStored(lightLab, allChunks)
 }
 
 // runBacklog lets peer deliver count chunks every 100 ms.

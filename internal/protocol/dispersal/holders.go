@@ -277,9 +277,9 @@ func (h *holders) planActiveStripes() {
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
 // activeDepth doubles with each HolderTimeout. So a short delay adds few downloads, and a long one adds holders faster than
 // they can download.
-func (h *holders) getReach(activeDepth int, lateness time.Duration, maxDepth int) update.ChunkSet {
+func (h *holders) getReach(activeDepth int, lateness time.Duration) update.ChunkSet {
 	doublingCount := min(lateness/h.holderTimeout, maxDoublingCount)
-	depth := min(activeDepth+(h.Layout.GetReplicationFactor()+1)/2<<doublingCount, maxDepth)
+	depth := min(activeDepth+(h.Layout.GetReplicationFactor()+1)/2<<doublingCount, h.Layout.GetNodeCount())
 	if _, isCached := h.chunksByDepth[depth]; !isCached {
 		h.chunksByDepth[depth] = h.getChunks(h.Layout.GetActiveStripes(h.creator, depth))
 	}
@@ -295,7 +295,7 @@ func (h *holders) readRefusals() {
 		if count := h.Consensus.CountRefusals(participant); count == 0 || count > (h.Layout.GetReplicationFactor()+1)/2 {
 			continue
 		}
-		for stripe := range h.getWholeStripes(h.getReach(h.activeDepth, 0, h.Layout.GetNodeCount()) &^ h.activeChunks).All() {
+		for stripe := range h.getWholeStripes(h.getReach(h.activeDepth, 0) &^ h.activeChunks).All() {
 			hasDeclined := func(creator genesis.Creator) bool { return h.Consensus.HasDeclined(creator, participant, stripe) }
 			isDecliningHolder := func(creator genesis.Creator) bool {
 				return h.activeByCreator[creator].Contains(stripe) && !h.isLagging[creator] && hasDeclined(creator)
@@ -331,26 +331,21 @@ func (h *holders) readEndorsements(now time.Duration) {
 		}
 	}
 	// More than f holders may be slow without lagging. In the second half of the grace period, a node that has all its active
-	// pieces therefore substitutes at any rank.
+	// pieces therefore substitutes without a budget.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
-	isUrgent, busyAt := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2, h.busyAt
-	// Endorsements of uneven or sparse pieces may wait for the final judgement, which can leave no time for a substitution.
-	if isUrgent && h.isAuditBlocked {
-		busyAt = 0
-	}
+	isUrgent := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {
 		e := &h.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
 		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isUrgent) {
-			// The first 2f+1 holders include enough correct ones, and two more make up for each that refuses by mistake.
-			// A chunk that no holder offers may need any node as a relay.
-			maxDepth := 2*(h.Config.FaultBound()+h.Consensus.CountRefusals(genesis.Participant(slot))) + 1
-			if isUrgent {
-				maxDepth = h.Layout.GetNodeCount()
+			// The reach has no bound, because any node may be the only path between holders. Little time may be left for an idle update.
+			busyAt := h.busyAt
+			if isUrgent && (now >= e.progressAt+timeout || h.isAuditBlocked) {
+				busyAt = 0
 			}
-			reach := h.getReach(h.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, busyAt), maxDepth)
+			reach := h.getReach(h.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, busyAt))
 			// A stored piece, such as one of the own update, costs only its audit.
 			if isUrgent {
 				reach |= e.stored

@@ -147,7 +147,7 @@ func (t *Transfer) delaySegment(peer genesis.Participant, segment update.Segment
 	}
 	at, schedule := t.now+delay, timing.New(t.options.Config)
 	if segment.Participant == t.options.Self {
-		if t.startAttack(scenario.AdversaryWithhold) != nil {
+		if withhold := t.startAttack(scenario.AdversaryWithhold); withhold != nil && segment.Index >= int(withhold.Factor) {
 			return
 		}
 		lastPiece := t.options.Geometry.GetPieceChunks(t.options.Geometry.Layout.StripeCount - 1)

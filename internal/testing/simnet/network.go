@@ -54,24 +54,31 @@ const (
 )
 
 type cut struct {
-	isInside map[*Host]bool
-	mode     CutMode
+	isInside, isBridge map[*Host]bool
+	mode               CutMode
+}
+
+func (c *cut) separates(first, second *Host) bool {
+	return c.isInside[first] != c.isInside[second] && !c.isBridge[first] && !c.isBridge[second]
 }
 
 func (c *cut) blocks(from, to *Host) bool {
-	return c.isInside[from] != c.isInside[to] && (c.mode != HoldOutbound || c.isInside[from])
+	return c.separates(from, to) && (c.mode != HoldOutbound || c.isInside[from])
 }
 
-// Cut separates inside from all other hosts until heal is called.
-func (n *Network) Cut(inside []*Host, mode CutMode) (heal func()) {
-	c := &cut{isInside: map[*Host]bool{}, mode: mode}
+// Cut separates inside from all other hosts until heal is called. Both sides still reach bridges.
+func (n *Network) Cut(inside []*Host, mode CutMode, bridges ...*Host) (heal func()) {
+	c := &cut{isInside: map[*Host]bool{}, isBridge: map[*Host]bool{}, mode: mode}
+	for _, host := range bridges {
+		c.isBridge[host] = true
+	}
 	for _, host := range inside {
 		c.isInside[host] = true
 	}
 	n.cuts = append(n.cuts, c)
 	closeLinks := func() {
 		if slices.Contains(n.cuts, c) {
-			n.closeEndpoints(func(e *endpoint) bool { return c.isInside[e.host] != c.isInside[e.remote.host] })
+			n.closeEndpoints(func(e *endpoint) bool { return c.separates(e.host, e.remote.host) })
 		}
 	}
 	if mode == CloseConnections {
