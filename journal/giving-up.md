@@ -1,5 +1,7 @@
 # When a node stops waiting for an update
 
+Protocol version 5 has replaced the timeouts and the rules on silence of this entry by [one rule](waiting-for-updates.md).
+
 **Problem.** In 0.3.0 faulty nodes could choose whose update was lost, and faulty labs how long a round took.
 
 | Attack on 0.3.0 | Effect |

@@ -16,4 +16,6 @@ It was run only in simulation.
 
 **Cost.** Each probe costs a note of every silent full node. A node stops these probes after 12 notes in a round, and the 3 s then apply again.
 
-**Tests.** `TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize` and `TestProbesOfAnIdleQuorumLeaveNotesForTheRefusal`.
+**Since then** [one rule](../waiting-for-updates.md) has replaced this fix.
+
+**Tests.** `TestDripHoldsOnlyTheRoundThatStartsItsBackoff`.

@@ -14,4 +14,6 @@ the deadline, within the promised 5 s, but its update was `rejected`.
 **Cost.** A round in which a lab sends its header and no chunk takes about 2 s longer: 5.7 instead of 3.7 s from the deadline to the decision, simulated with 13 full nodes.
 The ordinary days in [Performance](../../docs/performance.md) have such labs, and were not measured again.
 
-**Test.** `TestWithheldKeyOrPayloadTimesOutAfterClosing`.
+**Since then** [one rule](../waiting-for-updates.md) has replaced this fix.
+
+**Tests.** `TestRestartedLabWithATimelyKeyLosesNoUpdate` and `TestRestartedLabOnLongPathsLosesNoUpdate`, with a `straggler_timeout` above the outage.

@@ -19,4 +19,6 @@ In the second case, a resumed upload got time only from its first chunk on.
 
 **Cost.** A lab that withholds its key or payload delays a round by up to 1.2 s more. With fewer than 8 chunks it can add the upload time, as it already could by a late key.
 
-**Tests.** `TestRestartedLabOnLongPathsLosesNoUpdate` and `TestUpdateOfFewChunksGetsTheUploadTimeWithoutAFirstChunk`.
+**Since then** [one rule](../waiting-for-updates.md) has replaced this fix.
+
+**Tests.** `TestRestartedLabWithATimelyKeyLosesNoUpdate` and `TestRestartedLabOnLongPathsLosesNoUpdate`, with a `straggler_timeout` above the outage.

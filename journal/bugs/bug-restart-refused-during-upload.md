@@ -19,4 +19,6 @@ at the arrival of its last chunk, because only the next poll clears the timeout.
 **Limit.** An upload that needs more than those 12 s after the restart, as with a model of twice the true size, has only the ordinary timeouts beyond them.
 A restart without a late key needed [another fix](bug-restart-with-timely-key-refused.md).
 
-**Tests.** `TestKeyWithinTheRestartTimeoutGrantsTheUploadTime` and `TestResumedUploadIsNotRefusedWhenItsLastChunkArrives`.
+**Since then** [one rule](../waiting-for-updates.md) has replaced this fix.
+
+**Tests.** `TestRestartedLabWithATimelyKeyLosesNoUpdate` and `TestRestartedLabOnLongPathsLosesNoUpdate`, with a `straggler_timeout` above the outage.

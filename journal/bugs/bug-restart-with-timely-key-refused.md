@@ -22,4 +22,6 @@ and one `withhold_piece` lab about 0.1 s at most.
 
 **Limit.** With a timely key and no chunk at all 5.25 s after the closing, the update is refused like a withheld one. A key can also [arrive too late](bug-restart-key-late-on-long-paths.md).
 
-**Test.** `TestRestartedLabWithATimelyKeyLosesNoUpdate`.
+**Since then** [one rule](../waiting-for-updates.md) has replaced this fix.
+
+**Tests.** `TestRestartedLabWithATimelyKeyLosesNoUpdate` and `TestRestartedLabOnLongPathsLosesNoUpdate`, with a `straggler_timeout` above the outage.

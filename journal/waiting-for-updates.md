@@ -1,0 +1,1 @@
+# Waiting for an update while it is arriving
