@@ -1,5 +1,7 @@
 # The client checks what the optimizer trains
 
+[Declared tensors](declared-tensors.md) has since replaced the sampling and the rules for overwrites below.
+
 ## Problem
 
 The 0.3.0 client checked the module once, and knew a list of bad cases. Outside that list it went wrong without a message:

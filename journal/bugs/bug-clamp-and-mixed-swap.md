@@ -14,3 +14,5 @@ A checkpoint of an earlier step differs in other values, and still counts. Limit
 `load_state_dict` for both directions or for neither.
 
 **Test.** `test_clamp_and_undone_swap_keep_progress` in `python/tests/test_invariant.py`. `test_mixed_swap_that_ends_with_earlier_step_is_found` covers what must still count.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

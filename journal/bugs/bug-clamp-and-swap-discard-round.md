@@ -14,3 +14,5 @@ without `load_state_dict` apply. The tester's run now reaches 0.080. Cost: up to
 [One variant](bug-clamp-and-mixed-swap.md) has its own fix.
 
 **Test.** `test_clamp_and_undone_swap_keep_progress` in `python/tests/test_invariant.py`. `test_repeated_load_of_recent_checkpoint_is_found` covers what must still count.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

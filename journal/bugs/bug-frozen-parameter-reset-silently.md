@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** The first update compares all frozen tensors with their certified values.
 - **Cost and limits:** A change that begins after the first update needed [another fix](bug-pruning-mask-reset-silently.md).
 - **Test:** `test_changed_frozen_parameter_is_reported` in `python/tests/test_invariant.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

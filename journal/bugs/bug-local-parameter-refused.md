@@ -1,6 +1,6 @@
 # The documented way to keep a parameter local raises `ModelMismatchError`
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the clients.
 
@@ -16,5 +16,6 @@ and `load_model` and the wrapper were still refused. A refusal at the start was 
 the model is the only trainable descendant that matches. A local parameter now [recovers from NaN](bug-local-parameter-stays-nan.md).
 The same change to `load_model` was reverted. It cannot tell extra layers from a local head, so an export of 2 layers left a module of 4 with random weights.
 
-**Test.** `test_omitted_parameter_with_own_optimizer_stays_local`, `test_module_with_local_head_matches_names` and
-`test_load_model_refuses_extra_layers_and_ambiguous_wrapper` in `python/tests/test_invariant.py`. The second is expected to fail for `load_model`.
+**Fix.** `load_model` takes `local`. See [declared tensors](../declared-tensors.md).
+
+**Test.** `test_every_tensor_is_declared` in `python/tests/test_weights.py`.

@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** Such a change does not count if it changes no sign, and either scales most values like their neighbours or covers about as many values as the loop changes regularly.
 - **Limit:** A change before the first step still costs that step.
 - **Test:** `test_normalization_after_load_keeps_progress` and `test_embedding_with_max_norm_keeps_progress` in `python/tests/test_invariant.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** Growth in the preceding round counts too.
 
 **Test.** `test_spike_before_last_load_counts_for_refusal` in `python/tests/test_divergence.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

@@ -9,3 +9,5 @@ Status: fixed
 - **Rejected:** Giving the pooler seeded values and deleting the guard. The labs would agree, but an export holds only the adapter, so `from_pretrained` would draw another pooler. That is the [original wrong answer](bug-adapter-random-base-tensor.md), without the error.
 - **Cost and limits:** With a random pooler, compiled code of the process compiles once more. [A use without a gradient](bug-detached-pooler-undetected.md) is still undetected.
 - **Test:** `test_random_pooler_is_checked_with_backward_inputs_and_after_compilation` in `python/tests/test_directories.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

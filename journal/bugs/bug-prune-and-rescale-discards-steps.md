@@ -7,3 +7,5 @@ Status: fixed
 - **Cause:** The [exemption for normalizations](bug-normalization-discards-steps.md) required equal signs, which a value that becomes zero does not have.
 - **Fix:** Values may become zero, unless all do.
 - **Test:** `test_pruning_with_rescaling_is_overwrite_only_if_no_value_remains` in `python/tests/test_invariant.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** A constant that is `None` or deleted counts as changed, so `Lab` warns once.
 - **Cost and limits:** The warning calls a buffer a parameter if `del` removed it.
 - **Test:** `test_removed_boolean_buffer_logs_warning` in `python/tests/test_invariant.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

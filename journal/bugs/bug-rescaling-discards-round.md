@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It counts only if it restores loaded values.
 
 **Test.** `test_rare_changes_of_one_tensor_keep_progress` in `python/tests/test_invariant.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

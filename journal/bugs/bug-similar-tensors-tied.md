@@ -1,6 +1,6 @@
 # A wrong tie of nearly equal tensors only warns
 
-Status: open
+Status: fixed
 
 **Found by** a model-run review of the fix for [tied copies in a checkpoint](bug-tied-checkpoint-unjoinable.md).
 
@@ -9,7 +9,7 @@ This is a regression: dfec6be raised for any difference.
 
 **Cause.** The tolerance for diverged copies, half of the centered norm, applied to every run.
 
-**Fix.** Partial. That tolerance applies only if a checkpoint founded the run, and the two tensors' outer momenta differ by at most 0.7 of the larger norm.
+**Earlier attempts.** Partial. That tolerance applies only if a checkpoint founded the run, and the two tensors' outer momenta differ by at most 0.7 of the larger norm.
 [A later fix](bug-true-tie-refused.md) removed the limit for those, and for tensors of under 64 elements.
 Any other pair may differ by 5%, because a plain export of an earlier run has diverged copies too, and nothing distinguishes it from a model with two similar tensors.
 Cost: a `Lab` whose copies differ by more than 5% downloads the checkpoint of round 0 once.
@@ -25,8 +25,6 @@ The distance of copies grows with the rounds and overlaps that of untied tensors
 | 2, 4, 8, 16 | 1 | 64 | 2,000 | Up to 0.37; the embedding 0.08 | Up to 0.50 |
 | 2, 4, 8, 16; untied | 3 | 64 | 100 | 0.17 to 3.9 | 0.58 to 1.42; 26 of 28 above 0.7 |
 
-**Tests.** `python/tests/test_ties.py`. One case of `test_tie_of_similar_tensors_is_refused`, with a distance of 1% in a plain file, is expected to fail.
+**Fix.** Ties are declared, by the genesis file or by `ties`. No distance is compared. See [declared tensors](../declared-tensors.md).
 
-**Independent check** (model-run). `test_tie_of_similar_tensors_in_checkpoint_is_accepted` trained its two tensors untied, so it required a wrong tie to be accepted.
-Its input is now a case of `test_tie_of_different_tensors_in_checkpoint_is_refused`, and `test_tie_of_trained_copies_in_checkpoint_is_accepted` has its assertions with tied training.
-`test_tie_of_copies_with_compression_error_is_accepted` is correct: it protects a plain export with real copies. No distance limit passes both it and the expected failure, so a fix needs the file to record its ties.
+**Test.** `test_copies_in_genesis_file_are_tied_only_by_declaration` in `python/tests/test_ties.py`.

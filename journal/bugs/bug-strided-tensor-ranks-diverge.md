@@ -14,3 +14,5 @@ of such a tensor, and took a write to the gaps for one.
 during a load, and one more kernel per sample for each tensor with gaps. It was not timed.
 
 **Test.** `test_every_rank_loads_noncontiguous_tensors` in `python/tests/test_ranks.py`, and `test_sample_of_column_slice_has_only_its_elements` in `python/tests/test_invariant.py`.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

@@ -14,3 +14,5 @@ which were not measured. Cost: [a wrong tie of two nearly equal tensors](bug-sim
 
 **Test.** `test_tie_of_copies_with_compression_error_is_accepted` in `python/tests/test_invariant.py`. `test_tie_of_independent_tensors_with_common_mean_is_refused`
 in `python/tests/test_weights.py` covers what must still raise.
+
+**Later.** [Declared tensors](../declared-tensors.md) replaced this mechanism, and some of these tests, by those in `python/tests/test_invariant.py`, `test_ties.py` and `test_divergence.py`.

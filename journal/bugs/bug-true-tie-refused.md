@@ -1,6 +1,6 @@
 # `Lab` refuses a correct tie in a run that continues another
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the clients, as a lead.
 
@@ -19,10 +19,12 @@ With the default number of stripes for that small model, only scalars differed b
 
 **Cause.** Each stripe has its own clipping and gain, so copies drift without a bound. The [limits](bug-similar-tensors-tied.md) were statistical, and a small tensor has too few values for them.
 
-**Fix.** For checkpoints. Tensors with similar nonzero momenta, or with under 64 elements, may differ by any distance, with the warning. None of the measured checkpoints is then refused.
+**Earlier attempts.** For checkpoints. Tensors with similar nonzero momenta, or with under 64 elements, may differ by any distance, with the warning. None of the measured checkpoints is then refused.
 Cost: a wrong tie of such tensors only warns.
 
 **Open.** A plain export has no momentum, and nothing in the genesis file tells it from a model with two similar tensors, whose tie must be refused.
 The error names the remedies: found the run from a checkpoint, or from the file that `save_model` writes after `load_model`. The `--template` export of tied embeddings has equal copies.
 
-**Tests.** `test_tie_in_checkpoint_is_refused_only_with_evidence` in `python/tests/test_ties.py`. `test_tie_of_diverged_copies_in_plain_export_is_accepted` is expected to fail.
+**Fix.** An export records its aliases, and `ties` declares the copies of an older file at any distance. See [declared tensors](../declared-tensors.md).
+
+**Test.** Both tests in `python/tests/test_ties.py`.

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 import torch
 from localnet import Node
-from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, run_labs
+from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, flatten_weights, run_labs
 
 import jinhollow
 
@@ -52,7 +52,7 @@ def test_late_trainer_skips_one_round(start_network: StartNetwork) -> None:
     assert run_with_fault(nodes, train_late) == ["accept", "missing", "accept"]
 
 
-def test_diverged_trainer_recovers_from_next_model(start_network: StartNetwork) -> None:
+def test_diverged_trainer_restarts_round_from_certified_model(start_network: StartNetwork) -> None:
     def train_diverging(client: jinhollow.Client) -> None:
         trainer = Trainer(client, 0)
         trainer.run_steps(2 * STEP_COUNT - 1)
@@ -60,14 +60,15 @@ def test_diverged_trainer_recovers_from_next_model(start_network: StartNetwork) 
             next(trainer.model.parameters()).fill_(torch.nan)
         trainer.optimizer.zero_grad()
         trainer.optimizer.step()
-        trainer.run_rounds(1)
+        assert torch.equal(flatten_weights(trainer.model), flatten_weights(client.get_weights(1)))
+        trainer.run_rounds(2)
 
     nodes = start_network(create_model(), round_seconds=SHORT_ROUND_SECONDS)
-    assert run_with_fault(nodes, train_diverging) == ["accept", "missing", "accept"]
+    assert run_with_fault(nodes, train_diverging) == ["accept"] * 3
 
 
 @pytest.mark.parametrize("overlap", [False, True])
-def test_one_nan_gradient_costs_one_round(
+def test_one_nan_gradient_costs_only_earlier_steps_of_round(
     start_network: StartNetwork, caplog: pytest.LogCaptureFixture, overlap: bool
 ) -> None:
     def train_diverging(client: jinhollow.Client) -> None:
@@ -80,9 +81,8 @@ def test_one_nan_gradient_costs_one_round(
                 trainer.run_steps(1)
 
     nodes = start_network(create_model(), round_seconds=SHORT_ROUND_SECONDS)
-    assert run_with_fault(nodes, train_diverging) == ["accept", "missing", "accept"]
-    assert "is NaN" in caplog.text
-    assert "excluded as missing" in caplog.text
+    assert run_with_fault(nodes, train_diverging) == ["accept"] * 3
+    assert "is not finite; continuing from the certified weights" in caplog.text
 
 
 def test_restarted_trainer_does_not_publish_again(start_network: StartNetwork) -> None:

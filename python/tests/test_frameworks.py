@@ -287,6 +287,7 @@ def test_other_configuration_or_tokenizer_is_refused(start_network: StartNetwork
     directory, other = tmp_path / "pretrained", tmp_path / "other"
     create_language_model().save_pretrained(directory)
     (directory / "tokenizer.json").write_text("{}")
+    (directory / "layers.py").write_text("SCALE = 1")
     node = start_network(directory, recipe=subprocess.check_output([binary, "genesis", "recipe", directory]))[0]
     load_model = transformers.AutoModelForCausalLM.from_pretrained
 
@@ -299,6 +300,15 @@ def test_other_configuration_or_tokenizer_is_refused(start_network: StartNetwork
         open_lab(node, load_model(directory), model_directory=other)
     with pytest.raises(subprocess.CalledProcessError, match="exit status 2"):
         export_directory(binary, node, other)
+    (other / "tokenizer.json").unlink()
+    with pytest.raises(
+        jinhollow.ModelMismatchError, match=r"file 'tokenizer.json', which .* lacks; pass .* model_directory"
+    ):
+        open_lab(node, load_model(other))
+    open_lab(node, load_model(other), model_directory=directory)
+    (directory / "layers.py").write_text("SCALE = 2")
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"layers.py has SHA-256"):
+        open_lab(node, load_model(directory))
 
 
 def evaluate_with_names(model: RegressionModule, _: int) -> dict[str, Any]:
