@@ -29,6 +29,9 @@ func (l *loop) execute(ready *replica.Ready) {
 		n.host.SetConfig(ready.PeerConfig)
 		n.host.SetHandover(ready.HandoverConfig)
 	}
+	if ready.Suspended != nil {
+		n.host.SetSuspended(*ready.Suspended)
+	}
 	n.sendOutput(&ready.Output)
 	if chunks := l.storage.chunks; chunks != nil {
 		chunks.Execute(&ready.PayloadJobs)

@@ -13,6 +13,9 @@ func (n *Node) ResetBudgets() {
 	n.budgets.Budgets = resource.Budgets{}
 }
 
+// ReleasePeers ends all suspensions until the replica changes them.
+func (n *Node) ReleasePeers() { n.host.SetSuspended(nil) }
+
 // CheckSyncReply returns the error with which the node refuses response from peer, or nil.
 func (n *Node) CheckSyncReply(peer genesis.Participant, response []byte) error {
 	_, err := n.getReader().ReadReply(machine.Call{Peer: peer, Channel: machine.ChannelSync}, response)

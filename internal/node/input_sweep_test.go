@@ -233,7 +233,11 @@ func (s *inputSweep) replaceHost() {
 	s.host.Start()
 	s.host.SetNeighbors(purpose, []genesis.Participant{0})
 	s.host.SetNeighbors(machine.PurposePayload, []genesis.Participant{0})
-	s.WaitUntil("the faulty peer is linked", func() bool { return len(s.host.GetNeighbors(machine.PurposePayload)) > 0 })
+	s.WaitUntil("the faulty peer is linked", func() bool {
+		// A suspension would hide the limits under test.
+		s.Labs[0].ReleasePeers()
+		return len(s.host.GetNeighbors(machine.PurposePayload)) > 0
+	})
 }
 
 func (s *inputSweep) runRound() {

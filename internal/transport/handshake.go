@@ -260,6 +260,7 @@ func (h *Host) acceptConnection(ctx context.Context, raw net.Conn) error {
 	if c.kind, remote, err = c.receiveHello(ctx); err != nil {
 		return err
 	}
+	h.waitForRelease(ctx, c.peer)
 	if err = h.admitConnection(c, remote); err != nil {
 		c.close(err)
 	}
@@ -272,6 +273,9 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	p := c.peer
 	if !p.connectionBudget.Take(h.getUptime(), resource.Limit{Rate: MaxConnectionsPerSecond, Burst: 2 * MaxConnectionsPerSecond}, 1) {
 		return fmt.Errorf("participant %d exceeds %d connections per second", p.id, MaxConnectionsPerSecond)
+	}
+	if p.suspension != nil {
+		return errSuspended
 	}
 	if p.isGuest && c.kind != kindCall {
 		return fmt.Errorf("key %s is not in the roster in force, and may only call", p.key)

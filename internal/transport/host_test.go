@@ -504,3 +504,21 @@ func BenchmarkBulkThroughput(b *testing.B) {
 	}
 	pending.Wait()
 }
+
+func TestSuspendedPeerHasNoLinkAndNoCallUntilItsRelease(t *testing.T) {
+	first, second := connectPair(t, PurposeGossip)
+	first.HandleCall(ChannelSync, echoRequest)
+	second.SetNeighbors(PurposeGossip, []genesis.Participant{0})
+	first.SetSuspended([]genesis.Participant{1})
+	waitForNeighbors(t, second, PurposeGossip)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := second.Call(ctx, 0, ChannelSync, nil); err == nil || len(first.GetNeighbors(PurposeGossip)) > 0 {
+		t.Errorf("the suspended peer's call has the error %v, and the neighbours are %v", err, first.GetNeighbors(PurposeGossip))
+	}
+	first.SetSuspended(nil)
+	waitForNeighbors(t, first, PurposeGossip, 1)
+	if _, err := second.Call(t.Context(), 0, ChannelSync, nil); err != nil {
+		t.Errorf("the released peer's call has the error %v", err)
+	}
+}

@@ -37,7 +37,7 @@ func (h *Host) maintainLink(p *peer) {
 }
 
 func (h *Host) needsDial(p *peer) bool {
-	return h.started && p.requested != 0 && p.link == nil && p.address != "" && p.ctx.Err() == nil
+	return h.started && p.requested != 0 && p.link == nil && p.suspension == nil && p.address != "" && p.ctx.Err() == nil
 }
 
 func (h *Host) redial(p *peer) {

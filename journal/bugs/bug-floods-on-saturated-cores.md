@@ -56,3 +56,8 @@ With every change but the tick for a header, and beside two or more other networ
 
 **Open.** The margin is small. A flooder that stays within 128 events keeps its burst of 32 and the old rate. Nothing has changed for `repeat_messages`, whose cost is spread over
 handshakes, calls and reads, and whose attackers use half of all CPU time. Under every flood, most of the round's time passes between the approvals and the last endorsements.
+
+## Suspension
+
+Flooders now [lose their links and calls](../flooders.md), also in the following rounds. If they have cores of their own, the third round took 13 instead of 36 s. The bug stays open: the first rounds still lose headers that are
+published in the last seconds, and flooders on the honest nodes' own cores held a round for 84 s.

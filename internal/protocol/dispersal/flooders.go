@@ -1,15 +1,14 @@
 package dispersal
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// SetFlooders takes the full nodes whose gossip is or was a flood. The driver reads from such a peer slowly, so that its
-// announcements and endorsements arrive seconds late. The node neither relies on it as a holder nor waits for its update.
+// SetFlooders takes the full nodes that this node has suspended for a flood or invalid gossip. Other nodes read from such a peer slowly
+// or not at all. The node neither relies on it as a holder nor waits for its update.
 func (r *Round) SetFlooders(now time.Duration, flooders []genesis.Participant) {
 	for _, id := range flooders {
 		if p := r.findPeer(id); p != nil && !r.isFlooder(id) {
@@ -28,15 +27,6 @@ func (r *Round) markFlooders() {
 	for _, p := range r.fullPeers {
 		if r.isFlooder(p.id) {
 			p.asHolder.hasFailed, p.hasEverFailed = true, true
-		}
-	}
-}
-
-// disconnectFlooders discards what they have queued for a decided round. It would otherwise delay their messages of the next round.
-func (r *Round) disconnectFlooders() {
-	for _, p := range r.fullPeers {
-		if r.isFlooder(p.id) {
-			r.ready.Disconnect(p.id, errors.New("it floods the link with redundant gossip"))
 		}
 	}
 }

@@ -37,16 +37,3 @@ func TestFlooderIsReplacedAsASourceAndAsAHolder(t *testing.T) {
 		t.Errorf("the node stores chunks %#x, expected %#x and those of a substitute", stored, primaryChunks)
 	}
 }
-
-func TestFlooderIsDisconnectedAtTheDecision(t *testing.T) {
-	f, peer := newHolder(t)
-	f.SetFlooders(f.now, []genesis.Participant{peer})
-	for round, expectedCount := range []int{1, 0} {
-		f.MarkDecided()
-		f.MarkDecided()
-		if count := len(f.machine.Ready().Disconnects); count != expectedCount {
-			t.Errorf("%d rounds after the flood there are %d disconnections, expected %d", round, count, expectedCount)
-		}
-		f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
-	}
-}

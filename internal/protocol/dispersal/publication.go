@@ -105,7 +105,6 @@ func (r *Round) MarkDecided() {
 		r.publisher.finishUploadMeasurement()
 	}
 	if !r.isDecided {
-		r.disconnectFlooders()
 	}
 	r.isDecided = true
 	r.advisor.saveMeasurements()

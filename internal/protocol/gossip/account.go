@@ -91,11 +91,6 @@ func (r *Round) reportExcess(creator genesis.Creator) {
 	}
 }
 
-// NewIgnoredMessageCharge returns the charge for a message of a peer whose gossip the node refuses.
-func NewIgnoredMessageCharge(peer genesis.Participant, message []byte) machine.Charge {
-	return machine.Charge{Peer: peer, Cost: excessCostFactor * (messageCost + len(message))}
-}
-
 // refusePeer ends the gossip with creator for the rest of the round.
 func (r *Round) refusePeer(creator genesis.Creator) {
 	r.accounts[creator].isFaulty = true

@@ -49,6 +49,9 @@ func NewMesh(config *genesis.Config, self genesis.Participant, topology *Topolog
 // GetTopology returns the base graph, for Options.Topology.
 func (m *Mesh) GetTopology() *Topology { return m.topology }
 
+// ListBaseNeighbors returns the neighbours that Select always has. The caller must not modify them.
+func (m *Mesh) ListBaseNeighbors() []genesis.Participant { return m.base }
+
 // Select returns the neighbours to request, and whether they differ from the previous result. Call it at least once
 // a second, with the result of Round.IsStalled (journal/dissemination.md).
 func (m *Mesh) Select(now time.Duration, stalled bool) (peers []genesis.Participant, changed bool) {

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 // Receive takes a message from a neighbour. Its items are verified on later ticks. After an error the caller
@@ -37,7 +38,7 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 	if p == nil {
 		if r.isFaulty(creator) {
 			// Closing the link again would only cause another handshake, on every link of the sender.
-			r.output.Charges = append(r.output.Charges, NewIgnoredMessageCharge(r.config.FullNodes[creator], message))
+			r.output.Charges = append(r.output.Charges, machine.Charge{Peer: r.config.FullNodes[creator], Cost: excessCostFactor * (messageCost + len(message))})
 		}
 		return nil
 	}

@@ -30,9 +30,10 @@ func (r *Replica) startGossip(records [][]byte) error {
 		return err
 	}
 	round.gossip.Tick(r.now)
-	round.suspended = r.roster.offenders.ListSuspended(round.Round)
 	for _, neighbor := range r.links.neighbors {
-		r.addGossipPeer(neighbor)
+		if neighbor.purpose == machine.PurposeGossip {
+			round.gossip.AddPeer(r.now, neighbor.id)
+		}
 	}
 	return nil
 }

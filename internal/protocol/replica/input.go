@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -94,9 +93,7 @@ func (r *Replica) routeMessage(input Input) error {
 	switch input.Channel {
 	case machine.ChannelGossip:
 		number, _ := gossip.PeekRound(input.data)
-		if round := r.findGossipRound(number); round != nil && slices.Contains(round.suspended, input.Peer) {
-			r.ready.Charges = append(r.ready.Charges, gossip.NewIgnoredMessageCharge(input.Peer, input.data))
-		} else if round != nil {
+		if round := r.findGossipRound(number); round != nil {
 			err := round.gossip.Receive(r.now, input.Peer, input.data)
 			if err != nil {
 				r.roster.offenders.MarkInvalid(input.Peer)

@@ -14,6 +14,8 @@ type links struct {
 	// heldRequests wait for mayDial: a link would replace that of a process that the key check is looking for.
 	heldRequests []machine.NeighborRequest
 	mayDial      bool
+	// suspended is the last Ready.Suspended.
+	suspended []genesis.Participant
 }
 
 type neighbor struct {
@@ -61,7 +63,9 @@ func (r *Replica) HandleNeighbor(now time.Duration, peer genesis.Participant, pu
 
 func (r *Replica) addNeighbor(added *neighbor) {
 	r.links.neighbors = append(r.links.neighbors, added)
-	r.addGossipPeer(added)
+	if round := r.round; round != nil && round.gossip != nil && added.purpose == machine.PurposeGossip {
+		round.gossip.AddPeer(r.now, added.id)
+	}
 	r.catchUp.AddPeer(r.now, added.id, added.purpose)
 	r.signer.AddPeer(r.now, added.id)
 	r.relay.AddPeer(added.id)

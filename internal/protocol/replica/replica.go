@@ -60,6 +60,8 @@ type Ready struct {
 	// PeerConfig, if not nil, replaces the roster by which the transport dials and authenticates peers. HandoverConfig
 	// then replaces the second roster of machine.FindGuest, and may be nil.
 	PeerConfig, HandoverConfig *genesis.Config
+	// Suspended, if not nil, replaces the peers that get no link, and whose calls are not served.
+	Suspended *[]genesis.Participant
 	machine.Output
 	// PayloadJobs concern the payloads that Storage.OpenPayloads opened last.
 	PayloadJobs dispersal.Jobs
@@ -161,7 +163,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
 		r.retryMeasurements()
-		r.releaseSuspendedPeers()
+		r.updateSuspensions()
 		r.maintainMesh()
 		if now >= r.nextTimerSave {
 			r.saveTimer()

@@ -82,6 +82,8 @@ func TestProgressNotesTravelBothWays(t *testing.T) {
 func TestCostOfRedundantGossipReachesTheTransfer(t *testing.T) {
 	f := newFixture(t)
 	f.gossipOutput.Charges = []machine.Charge{{Peer: 2, Cost: resource.MinFloodCost}}
+	f.expect()
+	f.now += timing.Defaults.MaintenanceInterval
 	f.expect("transfer.SetFlooders [2]")
 }
 

@@ -16,7 +16,7 @@ type roster struct {
 	hasBeenMember bool
 	// handover is the last Ready.HandoverConfig, and pending the config that the decision of the open round gives, or nil.
 	handover, pending *genesis.Config
-	// mesh is nil unless the node is a full node.
+	// mesh and offenders are valid only if the node is a full node.
 	mesh      *gossip.Mesh
 	offenders *resource.Offenders
 }
@@ -71,11 +71,11 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 		role.Self = r.roster.Self
 	}
 	r.roster.Role, r.roster.mesh, r.nextMaintenance = role, nil, r.now
-	r.roster.offenders = resource.NewOffenders(config)
 	r.logger.Info("role", "first_round", config.FirstRound, "member", role.IsMember, "participant", role.Self, "full", role.IsFull)
 
 	if role.IsFull {
 		r.roster.mesh = gossip.NewMesh(config, role.Self, r.options.Cache.GetTopology(config), r.timing)
+		r.roster.offenders = resource.NewOffenders(config, r.roster.mesh.ListBaseNeighbors())
 	} else {
 		r.requestGossipNeighbors(nil)
 	}

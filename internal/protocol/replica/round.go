@@ -65,8 +65,9 @@ type round struct {
 	// The other fields are those of a full node. consensus is that of gossip.
 	gossip    gossip.Protocol
 	consensus *consensus.Round
-	// suspended holds the peers without gossip, and flooders the last argument of transfer.SetFlooders.
-	suspended, flooders []genesis.Participant
+	// suspended is the last argument of transfer.SetFlooders. hasReleasedPeers says that the round has lacked a quorum without them.
+	suspended        []genesis.Participant
+	hasReleasedPeers bool
 	// closingProof holds the NoteClosed of the first f+1 creators.
 	closingProof gossip.ClosingProof
 	// onlineCount full nodes have announced that they sign round 1.
@@ -200,7 +201,7 @@ func (r *Replica) finishRound() {
 		table = decision.Table
 	}
 	if round.gossip != nil {
-		r.suspendOffenders()
+		r.roster.offenders.EndRound(round.Round, round.consensus.HasForks())
 	}
 	r.closeRound(table)
 	if round.gossip == nil {

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
-	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -61,20 +59,5 @@ func TestPublishAdviceCoversTheLagOfEarlierRounds(t *testing.T) {
 	}
 	if getLead() != idleLead {
 		t.Errorf("the lead after 5 rounds without lag is %v, expected %v", getLead(), idleLead)
-	}
-}
-
-func TestGossipOfASuspendedPeerIsChargedAndNotDecoded(t *testing.T) {
-	f := newConnectedFixture(t)
-	garbage := Input{Peer: 2, Channel: machine.ChannelGossip, data: append(gossip.EncodeBatch(1, new(gossip.Batch)), 0xff)}
-	if f.Receive(f.now, garbage); len(f.ready.Disconnects) != 1 {
-		t.Fatalf("invalid gossip causes the disconnections %v, expected one", f.ready.Disconnects)
-	}
-	f.certifyRound(1)
-	f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
-	f.run()
-	garbage.data = append(gossip.EncodeBatch(2, new(gossip.Batch)), 0xff)
-	if f.Receive(f.now, garbage); len(f.ready.Disconnects) != 0 || len(f.ready.Charges) != 1 {
-		t.Errorf("in the next round it causes the disconnections %v and the charges %v, expected only one charge", f.ready.Disconnects, f.ready.Charges)
 	}
 }

@@ -16,19 +16,20 @@ const (
 	maxFlooderCount = 6
 )
 
-// Offenders remembers the full nodes whose gossip was invalid or a flood, and suspends them in the following rounds, for as long
+// Offenders remembers the full nodes whose gossip was invalid or a flood, and suspends them at once, and then for as long
 // as a ban would last. This is local policy. See journal/flooders.md.
 type Offenders struct {
 	config *genesis.Config
+	base   []genesis.Participant
 	// costs holds what each peer's redundant gossip has cost in the open round, and invalid the senders of invalid gossip.
 	costs       map[genesis.Participant]int
 	invalid     map[genesis.Participant]bool
 	suspensions certificate.Bans
 }
 
-// NewOffenders returns an empty record for the rounds of config.
-func NewOffenders(config *genesis.Config) *Offenders {
-	return &Offenders{config, map[genesis.Participant]int{}, map[genesis.Participant]bool{}, certificate.Bans{}}
+// NewOffenders returns an empty record for the rounds of config. base holds the base neighbours for gossip.
+func NewOffenders(config *genesis.Config, base []genesis.Participant) *Offenders {
+	return &Offenders{config, base, map[genesis.Participant]int{}, map[genesis.Participant]bool{}, certificate.Bans{}}
 }
 
 // AddCost takes a machine.Charge for the redundant gossip of peer.
@@ -39,36 +40,39 @@ func (o *Offenders) AddCost(peer genesis.Participant, cost int) {
 // MarkInvalid says that peer has sent invalid gossip.
 func (o *Offenders) MarkInvalid(peer genesis.Participant) { o.invalid[peer] = true }
 
-// ListCurrent returns the offenders of the open round, in ascending order. Nobody is a flooder if too many seem to be: the cause is then this node,
-// which requests duplicates under overload. Nor after a fork, because forkers can make a correct neighbour relay events that this node discards.
-func (o *Offenders) ListCurrent(hasForks bool) (peers []genesis.Participant) {
+// listOffenders returns those of round that no earlier one has suspended, in ascending order. Nobody is a flooder if too many base neighbours seem to be: the cause is
+// then this node, which requests duplicates under overload. Nor after a fork, because forkers can make a correct neighbour relay events that this node discards.
+func (o *Offenders) listOffenders(round uint64, hasForks bool) (peers []genesis.Participant) {
+	baseCount := 0
 	for peer, cost := range o.costs {
 		if cost >= MinFloodCost && !o.invalid[peer] && !hasForks {
-			peers = append(peers, peer)
+			if peers = append(peers, peer); slices.Contains(o.base, peer) {
+				baseCount++
+			}
 		}
 	}
-	if len(peers) > min(o.config.FaultBound(), maxFlooderCount) {
+	if baseCount > min(o.config.FaultBound(), maxFlooderCount) {
 		peers = nil
 	}
-	return slices.Sorted(slices.Values(slices.AppendSeq(peers, maps.Keys(o.invalid))))
+	peers = slices.Sorted(slices.Values(slices.AppendSeq(peers, maps.Keys(o.invalid))))
+	return slices.DeleteFunc(peers, func(peer genesis.Participant) bool { return o.suspensions.IsBanned(peer, round) })
 }
 
-// EndRound suspends the offenders of round, unless they are suspended in it, and returns those.
-func (o *Offenders) EndRound(round uint64, hasForks bool) []genesis.Participant {
-	peers := slices.DeleteFunc(o.ListCurrent(hasForks), func(peer genesis.Participant) bool { return o.suspensions.IsBanned(peer, round) })
-	for _, peer := range peers {
+// EndRound extends the suspension of the offenders of round to the following rounds.
+func (o *Offenders) EndRound(round uint64, hasForks bool) {
+	for _, peer := range o.listOffenders(round, hasForks) {
 		o.suspensions[peer] = o.suspensions[peer].Escalate(round, o.config.Settings.BanRounds)
 	}
 	clear(o.costs)
 	clear(o.invalid)
-	return peers
 }
 
-// ListSuspended returns the peers that are suspended in round. Of more than f, one is correct, so it omits the earliest offenders.
-func (o *Offenders) ListSuspended(round uint64) []genesis.Participant {
-	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(o.suspensions)), func(peer genesis.Participant) bool { return !o.suspensions.IsBanned(peer, round) })
-	slices.SortStableFunc(peers, func(a, b genesis.Participant) int {
+// ListSuspended returns the peers that are suspended in the open round. Of more than f, one is correct, so it omits the earliest offenders.
+func (o *Offenders) ListSuspended(round uint64, hasForks bool) []genesis.Participant {
+	earlier := slices.DeleteFunc(slices.Sorted(maps.Keys(o.suspensions)), func(peer genesis.Participant) bool { return !o.suspensions.IsBanned(peer, round) })
+	slices.SortStableFunc(earlier, func(a, b genesis.Participant) int {
 		return cmp.Compare(o.suspensions[b].PunishedRound, o.suspensions[a].PunishedRound)
 	})
+	peers := append(o.listOffenders(round, hasForks), earlier...)
 	return peers[:min(len(peers), o.config.FaultBound())]
 }

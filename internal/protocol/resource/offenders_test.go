@@ -8,8 +8,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
-// Of 16 full nodes, 5 may be faulty.
-func newTestOffenders() *Offenders { return NewOffenders(testnetwork.New(16, 16).Config) }
+// Of 16 full nodes, 5 may be faulty. Nodes 0 to 11 are the base neighbours.
+func newTestOffenders() *Offenders {
+	return NewOffenders(testnetwork.New(16, 16).Config, []genesis.Participant{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+}
 
 func TestFlooderIsSuspendedUnlessItMayBeCorrect(t *testing.T) {
 	for _, test := range []struct {
@@ -26,9 +28,9 @@ func TestFlooderIsSuspendedUnlessItMayBeCorrect(t *testing.T) {
 				o.MarkInvalid(peer)
 			}
 		}
-		current := o.ListCurrent(test.hasForks)
-		if o.EndRound(1, test.hasForks); len(current) != test.expectedCount || !slices.Equal(o.ListSuspended(2), current) || o.ListCurrent(false) != nil {
-			t.Errorf("%+v: the offenders are %v, and %v are suspended", test, current, o.ListSuspended(2))
+		current := o.ListSuspended(1, test.hasForks)
+		if o.EndRound(1, test.hasForks); len(current) != test.expectedCount || !slices.Equal(o.ListSuspended(2, false), current) || len(o.ListSuspended(6, false)) > 0 {
+			t.Errorf("%+v: the offenders are %v, and %v are suspended", test, current, o.ListSuspended(2, false))
 		}
 	}
 }
@@ -37,7 +39,7 @@ func TestLastingFloodIsReadInEverFewerRounds(t *testing.T) {
 	o := newTestOffenders()
 	var rounds []uint64
 	for round := uint64(1); round <= 1100; round++ {
-		if len(o.ListSuspended(round)) == 0 {
+		if len(o.ListSuspended(round, false)) == 0 {
 			rounds = append(rounds, round)
 		}
 		o.AddCost(3, MinFloodCost)
@@ -56,7 +58,7 @@ func TestEarliestOffenderIsReleasedBeyondTheFaultBound(t *testing.T) {
 	for _, peer := range expected {
 		o.MarkInvalid(peer)
 	}
-	if o.EndRound(2, false); !slices.Equal(o.ListSuspended(3), expected) {
-		t.Errorf("%v are suspended, expected %v", o.ListSuspended(3), expected)
+	if o.EndRound(2, false); !slices.Equal(o.ListSuspended(3, false), expected) {
+		t.Errorf("%v are suspended, expected %v", o.ListSuspended(3, false), expected)
 	}
 }

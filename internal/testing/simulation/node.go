@@ -213,6 +213,12 @@ func (n *node) execute(ready *replica.Ready) {
 		n.host.SetConfig(ready.PeerConfig)
 		n.host.SetHandover(ready.HandoverConfig)
 	}
+	if ready.Suspended != nil {
+		n.host.SetSuspended(*ready.Suspended)
+		for _, peer := range *ready.Suspended {
+			n.checkAccusation(peer, errors.New("it is suspended"))
+		}
+	}
 	for _, disconnect := range ready.Disconnects {
 		n.checkAccusation(disconnect.Peer, disconnect.Cause)
 	}

@@ -106,11 +106,17 @@ adversary = [{kind = %q, nodes = "5-6"}]
 		if err != nil || len(report.Violations) > 0 {
 			t.Fatalf("%s: the error is %v, and the violations are %v", kind, err, report.Violations)
 		}
-		// A framer need not send this node anything invalid in a given round.
+		// A framer need not send this node anything invalid in a given round, so its suspensions may start later.
 		for _, peer := range []string{"5", "6"} {
-			matches := regexp.MustCompile(`gossip suspended.* node=0 round=(\d) peers=.*`+peer).FindAllStringSubmatch(trace.String(), -1)
-			if len(matches) != 2 || matches[1][1][0]-matches[0][1][0] != 5 {
-				t.Errorf("%s: node 0 logs %q for peer %s, expected two suspensions, 5 rounds apart", kind, matches, peer)
+			var rounds []byte
+			isSuspended := false
+			for _, match := range regexp.MustCompile(`peers suspended.* node=0 round=(\d) peers=(.*)`).FindAllStringSubmatch(trace.String(), -1) {
+				if strings.Contains(match[2], peer) != isSuspended {
+					rounds, isSuspended = append(rounds, match[1][0]), !isSuspended
+				}
+			}
+			if len(rounds) < 2 || rounds[1] < '6' || rounds[1]-rounds[0] > 5 {
+				t.Errorf("%s: node 0 suspends and releases peer %s in the rounds %q, expected 4 whole rounds between", kind, peer, rounds)
 			}
 		}
 	}
@@ -129,10 +135,15 @@ publish = [{median = "20s"}]
 adversary = [{kind = "repeat_messages", nodes = "3", rounds = "1"}]
 fault = [{kind = "kill", nodes = "0", round = 3, offset = "5s", duration = "10m"}]
 `)
-	// The deadline of round 3 is at 4m21s.
+	var deadline time.Duration
 	r.handleEvent = func(n *node, event replica.Event) {
-		if r.recordEvent(n, event); event.Kind == replica.EventDecision && event.Round == 3 && n.id != 0 && n.Now() > 4*time.Minute+40*time.Second {
-			t.Errorf("node %d decides round 3 at %v, expected within 20 s of its deadline", n.id, n.Now())
+		if r.recordEvent(n, event); event.Round != 3 || n.id != 1 {
+			return
+		}
+		if event.Kind == replica.EventDeadline {
+			deadline = n.Now()
+		} else if event.Kind == replica.EventDecision && n.Now() > deadline+20*time.Second {
+			t.Errorf("round 3 is decided %v after its deadline, expected at most 20s", n.Now()-deadline)
 		}
 	}
 	if report := r.run(t.Context()); len(report.Rounds) != 4 || len(report.Violations) > 0 {
