@@ -23,7 +23,7 @@ RSS still rose by 0.7 to 0.9 MB from rounds 251-300 to 401-450 of the second run
 
 Two later runs had a heap profile at least once a minute, both with the audit of release 0.4.0. In this scenario, with a period of 6 s, the live heap of two full nodes stayed between 6.0 and 7.3 MB from about
 round 300 to round 900, where the run was stopped. With four full nodes and a fixed ring, RSS stayed between 44 and 48 MB for 10,000 rounds. The sites that grew there are the audit's replay
-index and the archive's segment indexes, by about 40 bytes per round together. Neither run shows the 2 kB per round, but the first ended before the rounds that the test compares.
+index and the archive's segment indexes, by about 50 bytes per round together. Neither run shows the 2 kB per round, but the first ended before the rounds that the test compares.
 
 **Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s.
 `TestMemoryDoesNotGrowWithDrawnHolders` is expected to fail, and runs on request with `-timeout 90m`. It allows 0.5 kB per round from rounds 1,233-1,432 to 1,833-2,032, where the
