@@ -22,7 +22,7 @@ from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from pretrained import create_language_model
 from ranks import start_ranks
 from regression import INITIAL, Job
-from support import TIMEOUT_SECONDS, StartNetwork
+from support import TIMEOUT_SECONDS, StartNetwork, start_thread
 from test_frameworks import RegressionModule
 from torch import distributed, nn
 from torch.distributed import fsdp
@@ -34,10 +34,16 @@ from jinhollow.termination import EXIT_CODE, watcher
 MAX_SECONDS = 10
 
 SCRIPT = """
-import signal, sys, time
+import os, signal, sys, time
 from regression import Job
 
-mode, job, is_stopping = sys.argv[1], Job(), False
+job, is_stopping = Job(), False
+# The imports take longer than a case, so each is a fork. Unlike one of multiprocessing, it runs the atexit handlers.
+while True:
+    mode, os.environ["JINHOLLOW_API_URL"], os.environ["JINHOLLOW_API_TOKEN"] = input().split()
+    if not os.fork():
+        break
+    print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
 def handle_signal(*_):
     global is_stopping
     is_stopping = mode != "ignored_flag"
@@ -49,7 +55,7 @@ lab = job.open_lab(None, steps_per_round=5 if mode.startswith("waiting") else No
 if mode == "waiting_with_later_flag":
     signal.signal(signal.SIGTERM, handle_signal)
 job.run_steps(4)
-print(flush=True)
+print(os.getpid(), flush=True)
 if mode == "long_gap":
     time.sleep(1000)
 while not is_stopping and mode != "closing":
@@ -60,27 +66,25 @@ lab.close()
 """
 
 
-@pytest.mark.parametrize(
-    "exit_codes",
-    [
-        {"default": EXIT_CODE, "waiting": EXIT_CODE, "closing": EXIT_CODE, "long_gap": EXIT_CODE},
-        {"exit": 0, "flag": 0, "waiting_with_later_flag": 0, "ignored_flag": EXIT_CODE},
-    ],
-    ids=["no handler", "own handler"],
-)
-def test_plain_loop_publishes_and_exits(start_network: StartNetwork, exit_codes: dict[str, int]) -> None:
+EXIT_CODES = dict.fromkeys(("default", "waiting", "closing", "long_gap", "ignored_flag"), EXIT_CODE)
+EXIT_CODES |= dict.fromkeys(("exit", "flag", "waiting_with_later_flag"), 0)
+
+
+def test_plain_loop_publishes_and_exits(start_network: StartNetwork) -> None:
     # The last lab keeps round 1 open while the jobs run one after another.
-    nodes = start_network(INITIAL, lab_count=len(exit_codes) + 1, round_seconds=3600)
-    for node, (mode, exit_code) in zip(nodes, exit_codes.items(), strict=False):
-        options = {"cwd": Path(__file__).parent, "env": node.get_environment(), "stdout": subprocess.PIPE}
-        with subprocess.Popen([sys.executable, "-c", SCRIPT, mode], **options) as process, ExitStack() as stack:
-            stack.callback(process.kill)
-            process.stdout.readline()
+    nodes = start_network(INITIAL, lab_count=len(EXIT_CODES) + 1, round_seconds=3600)
+    options = {"cwd": Path(__file__).parent, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "process_group": 0}
+    with subprocess.Popen([sys.executable, "-c", SCRIPT], text=True, **options) as process, ExitStack() as stack:
+        stack.callback(os.killpg, process.pid, signal.SIGKILL)
+        for node, (mode, exit_code) in zip(nodes, EXIT_CODES.items(), strict=False):
+            print(mode, node.api_url, node.api_token, file=process.stdin, flush=True)
+            job_id = int(start_thread(process.stdout.readline).result(TIMEOUT_SECONDS))
             time.sleep(1)
-            process.terminate()
-            assert (mode, process.wait(MAX_SECONDS)) == (mode, exit_code)
-        status = node.create_client().get_status()
-        assert (mode, status.round, status.published) == (mode, 1, True)
+            assert os.getpgid(job_id) == process.pid
+            os.kill(job_id, signal.SIGTERM)
+            assert (mode, int(start_thread(process.stdout.readline).result(MAX_SECONDS))) == (mode, exit_code)
+            status = node.create_client().get_status()
+            assert (mode, status.round, status.published) == (mode, 1, True)
 
 
 def run_plain_loop(stack: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
