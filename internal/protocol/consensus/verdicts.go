@@ -157,10 +157,11 @@ func (r *Round) areVerdictsDue() bool {
 	if !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.verdicts.isBatchComplete() {
 		return false
 	}
-	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.
+	// The remaining events are spread until the end of the grace period, so that the last endorsements still have one.
+	// In a round that closes early, the transfer can take all the time until then.
 	horizon := r.timing.Grace()
 	if end, isSet := r.GetGraceEnd(); isSet {
-		horizon = min(horizon, end-r.now)
+		horizon = end - r.now
 	}
 	budget := min(r.countRemainingEvents(), dag.MaxEndorsingEvents-r.getOwnTip().GetEndorsingEventCount())
 	return r.isPaced(own.lastBatch, budget, dag.MaxEndorsingEvents, horizon)

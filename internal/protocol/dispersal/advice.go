@@ -9,9 +9,10 @@ import (
 const (
 	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
 	reliableLinkShare = 0.75
-	// unmeasuredLinkShare is the share of the slowest supported uplink, and of the declared capacities, on which it counts
-	// until the node has measured its uplink.
+	// unmeasuredLinkShare is the share of the declared capacities on which it counts until the node has timed an upload.
 	unmeasuredLinkShare = 1.0 / 6
+	// Until then it also assumes the slowest supported uplink: slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
+	slowestUplinkMbit, slowestUplinkShare = 1, 1.0 / 30
 	// minReportCount reports of the transfer time have a median that no single neighbour controls.
 	minReportCount = 3
 )
@@ -26,30 +27,76 @@ type advisor struct {
 	transferMeter transferMeter
 }
 
-// GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time to
-// upload half of it again, and for all updates to reach enough holders within the grace period.
+// uploadTimer measures the time for which first copies are requested and unacknowledged. At other times the receivers set the pace.
+type uploadTimer struct {
+	isEnabled bool
+	// pause is the part of elapsed since the last confirmation.
+	lastPoll, elapsed, pause, longestPause time.Duration
+}
+
+func (t *uploadTimer) advance(now time.Duration, isBusy bool, confirmedAt time.Duration) {
+	if isBusy {
+		t.elapsed, t.pause = t.elapsed+now-t.lastPoll, min(t.pause+now-t.lastPoll, now-confirmedAt)
+		t.longestPause = max(t.longestPause, t.pause)
+	}
+	t.lastPoll = now
+}
+
+// recordUpload adds the duration of the own upload to the measurements. It leaves out the longest pause beyond a ChunkTimeout:
+// an outage is one pause, whereas a slow uplink has many. An incomplete upload is extrapolated.
+func (a *advisor) recordUpload(own *publication) {
+	if !own.timer.isEnabled || own.timer.elapsed == 0 {
+		return
+	}
+	duration, chunkCount, sentCount := own.timer.elapsed-max(own.timer.longestPause-a.timing.ChunkTimeout(), 0), a.Geometry.ChunkCount, 0
+	for _, p := range a.fullPeers {
+		sentCount += p.sentOwn.Count()
+	}
+	if own.state == uploadRunning {
+		duration = duration * time.Duration(chunkCount) / time.Duration(max(own.acknowledged.Count(), 1))
+	} else if !a.isFull() {
+		// The lead must also leave time for the chunks that holders had to request again.
+		duration = duration * time.Duration(max(sentCount, chunkCount)) / time.Duration(chunkCount)
+	}
+	a.machine.uploadTime = duration
+	a.machine.measurements.addLead(a.getUploadLead(duration))
+}
+
+// getUploadLead returns the lead for an upload that takes duration, which may take half as long again.
+func (a *advisor) getUploadLead(duration time.Duration) time.Duration {
+	return a.timing.PublishMargin() + max(duration-a.timing.PublishMargin()/2, 0)*3/2
+}
+
+// GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time for the longest
+// of the last uploads, and for all updates to reach enough holders within the grace period (journal/publish-advice.md).
 func (r *Round) GetPublishLead() time.Duration {
 	return min(r.advisor.computeLead(r.machine.measurements), r.timing.MaxPublishLead())
 }
 
 func (a *advisor) computeLead(measurements Measurements) time.Duration {
-	transferTime := measurements.TransferTime
-	if measurements.UplinkMbit == 0 {
+	transferTime, uploadLead := measurements.TransferTime, slices.Max(measurements.Leads[:])
+	if uploadLead == 0 {
 		transferTime = cmp.Or(transferTime, a.estimateTransferTime(a.Layout.GetPrimaryLoad()/unmeasuredLinkShare))
+		uploadLead = a.getUploadLead(a.getUploadTime(a.getSlowestUplinkMbit()))
 	}
-	uploadTime := getTransferTime(a.Geometry.ChunkCount*a.Geometry.ChunkBytes, cmp.Or(measurements.getReliableUplinkMbit(), a.getExpectedUplinkMbit(measurements)))
-	// The delivery timeouts leave time to send chunks again only at about the slowest supported rate.
-	excessTime := max(uploadTime-a.getSlowestUploadTime(a.Geometry.ChunkCount)*5/4, 0)
-	uploadLead := uploadTime*3/2 + excessTime - a.timing.DeliveryTimeout()/2
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
 	measuredLead := transferTime*5/4 - a.timing.Grace()*3/4
 	// The remaining quarter of the grace period does not cover the variation of a much longer transfer.
 	measuredLead += max(measurements.TransferTime-a.timing.Grace()*5/4, 0) / 2
-	return a.timing.PublishMargin() + max(uploadLead, measuredLead, a.transferLead, 0)
+	return max(uploadLead, a.timing.PublishMargin()+max(measuredLead, a.transferLead))
 }
 
-func (a *advisor) getExpectedUplinkMbit(measurements Measurements) float64 {
-	return cmp.Or(measurements.UplinkMbit, unmeasuredLinkShare*a.getSlowestUplinkMbit())
+func (r *roundState) getSlowestUplinkMbit() float64 {
+	return min(slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
+}
+
+func (r *roundState) getUploadTime(mbit float64) time.Duration {
+	return getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, mbit)
+}
+
+func (a *advisor) computeTransferLead() time.Duration {
+	transferTime := a.estimateTransferTime(a.Layout.GetFaultyLoad() / reliableLinkShare)
+	return transferTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.Grace()
 }
 
 // receiveTransferTime adopts the median of the transfer times that the node and its base neighbours have measured.

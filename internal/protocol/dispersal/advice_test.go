@@ -1,8 +1,6 @@
 package dispersal
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +11,7 @@ import (
 
 // runUpload lets peers request their first copies, and acknowledge count of them, one per interval.
 func (f *fixture) runUpload(peers []genesis.Participant, count int, interval time.Duration) {
+	f.confirmsSends, f.machine.measurements.WindowBytes = false, f.Geometry.ChunkCount*f.Geometry.ChunkBytes
 	var receivers []genesis.Participant
 	var indexes []int
 	for _, peer := range peers {
@@ -23,72 +22,85 @@ func (f *fixture) runUpload(peers []genesis.Participant, count int, interval tim
 	}
 	for position := range count {
 		f.advance(interval)
-		f.announce(receivers[position], 1<<indexes[position], lightLab)
+		f.receive(receivers[position], Message{Announcements: listChunks(1<<indexes[position], lightLab), ReceivedCount: 1})
 	}
 	f.advance(200 * millisecond)
 }
 
-// newMeasuredFixture returns a node that has measured the slowest supported uplink.
+// newMeasuredFixture returns a node that has timed a fast upload.
 func newMeasuredFixture(t *testing.T, isFull bool, linkMbit float64) *fixture {
 	f := newFixture(t, isFull, linkMbit)
-	f.machine.SetMeasurements(Measurements{UplinkMbit: slowestUplinkMbit})
+	f.machine.SetMeasurements(Measurements{Leads: [8]time.Duration{2 * time.Second}})
 	return f
+}
+
+func (f *fixture) requireLead(minLead, maxLead time.Duration) {
+	f.t.Helper()
+	if lead := f.GetPublishLead(); lead < minLead || lead > maxLead {
+		f.t.Errorf("the lead is %v, expected %v to %v", lead, minLead, maxLead)
+	}
 }
 
 func TestAdviceFollowsAnIncompleteUploadAndSurvivesARestart(t *testing.T) {
 	f, peers := newLab(t)
 	f.runUpload(peers, 5, time.Second)
-	f.MarkDecided()
-	stored := f.machine.Ready().Measurements
+	f.MarkDecided(f.now, buildTable(getPayloadID(f.Self)))
 	// The 16 chunks would take 16 s.
-	lead, problem := f.GetPublishLead(), f.DescribeUploadProblem()
-	if lead < 35*time.Second || lead > 40*time.Second || !strings.Contains(problem, "the uplink delivers only 1.") {
-		t.Errorf("the lead is %v, expected 35 to 40 s, and the problem is %q", lead, problem)
-	}
-	measurements, err := DecodeMeasurements(stored)
-	restarted := newFixture(t, false, 1000)
-	if restarted.machine.SetMeasurements(measurements); err != nil || restarted.GetPublishLead() != lead {
-		t.Errorf("the lead after a restart is %v, expected %v; error %v", restarted.GetPublishLead(), lead, err)
+	f.requireLead(22*time.Second, 26*time.Second)
+	measurements, err := DecodeMeasurements(f.machine.Ready().Measurements)
+	if lead := EstimatePublishLead(f.RoundOptions, measurements); err != nil || lead != f.GetPublishLead() {
+		t.Errorf("the lead after a restart is %v, expected %v; error %v", lead, f.GetPublishLead(), err)
 	}
 }
 
 // One upload has a third of a shared uplink, and the later ones have all of it. See journal/bugs/bug-shared-uplink-loses-updates.md.
-func TestLeadFallsSlowlyAfterASlowUpload(t *testing.T) {
-	const uplinkMbit = 6
-	f := newFixture(t, false, 1000)
-	f.connect(f.neighbors...)
-	uploadAt := func(mbit float64) (nextLead time.Duration) {
-		f.Release(f.now, Key{ID: getPayloadID(lightLab)})
-		f.advance(100 * millisecond)
-		receivers := slices.DeleteFunc(slices.Clone(f.neighbors), func(peer genesis.Participant) bool { return f.getOffer(peer) == 0 })
-		f.runUpload(receivers, f.Geometry.ChunkCount, getTransferTime(f.Geometry.ChunkBytes, mbit))
-		f.openNextRound()
-		for _, peer := range f.neighbors {
-			f.receive(peer, Message{IsReply: true})
-		}
-		return f.GetPublishLead()
+func TestLeadFollowsTheLongestOfTheLastEightUploads(t *testing.T) {
+	u := newUplink(t, 10_000_000, 2)
+	u.runRound()
+	u.mbit = 6
+	for range 8 {
+		u.requireLead(22*time.Second, 25*time.Second)
+		u.runRound()
 	}
-	exclusiveLead, sharedLead := uploadAt(uplinkMbit), uploadAt(uplinkMbit/3)
-	lead := uploadAt(uplinkMbit)
-	if lead < sharedLead*3/4 || lead < 2*exclusiveLead {
-		t.Errorf("after one fast upload the lead is %v, expected nearer to %v than to %v", lead, sharedLead, exclusiveLead)
-	}
-	stored, err := DecodeMeasurements(f.machine.measurements.Encode())
-	if restartedLead := EstimatePublishLead(f.RoundOptions, stored); err != nil || restartedLead != lead {
-		t.Errorf("the lead after a restart is %v, expected %v; error %v", restartedLead, lead, err)
-	}
-	for range 9 {
-		lead = uploadAt(uplinkMbit)
-	}
-	if (lead - exclusiveLead).Abs() > time.Second {
-		t.Errorf("after ten fast uploads the lead is %v, expected %v", lead, exclusiveLead)
+	u.requireLead(7*time.Second, 9*time.Second)
+}
+
+// See journal/bugs/bug-outage-measured-as-uplink.md.
+func TestOutageIsNoUploadTime(t *testing.T) {
+	for _, parameterCount := range []int{1_000_000, 10_000_000} {
+		u := newUplink(t, parameterCount, 20)
+		u.runRound()
+		u.outageStart, u.outageEnd = 100*millisecond, 25*time.Second
+		u.runRound()
+		u.requireLead(2*time.Second, 8*time.Second)
 	}
 }
 
-func TestOutageOfAFastUplinkLengthensOnlyTheNextLead(t *testing.T) {
-	f := newFixture(t, false, 1000)
-	if f.machine.SetMeasurements(Measurements{UplinkMbit: 200, EarlierUplinkMbit: 0.1}); f.GetPublishLead() != f.timing.PublishMargin() {
-		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+// The receivers' segments arrive together, after pauses of over 10 s. The upload takes 39 s.
+func TestPausesOfASlowerUplinkAreUploadTime(t *testing.T) {
+	u := newUplink(t, 2_500_000, 100)
+	u.runRound()
+	u.mbit = 0.2
+	u.runRound()
+	u.requireLead(45*time.Second, time.Minute)
+}
+
+func TestResumedUploadIsNotTimed(t *testing.T) {
+	u := newUplink(t, 10_000_000, 100)
+	u.Stored = map[update.ID]update.ChunkSet{getPayloadID(lightLab): u.Geometry.GetAllChunks()}
+	expected := u.GetPublishLead()
+	u.runRound()
+	u.requireLead(expected, expected)
+}
+
+// See journal/bugs/bug-headers-late-on-saturated-hosts.md.
+func TestUndeliveredUpdateDoublesTheLeadOncePerRoundUpToHalfAPeriod(t *testing.T) {
+	f := newMeasuredFixture(t, false, 1000)
+	for _, seconds := range []time.Duration{4, 8, 16, 32, 60, 60} {
+		f.Release(f.now, Key{ID: getPayloadID(f.Self)})
+		f.MarkDecided(f.now, buildTable())
+		f.openNextRound()
+		f.requireLead(seconds*time.Second, seconds*time.Second)
 	}
 }
 
@@ -115,8 +127,8 @@ func TestLightNodeFollowsTheMedianTransferTimeOfItsNeighbors(t *testing.T) {
 }
 
 func FuzzStoredMeasurements(fuzzer *testing.F) {
-	fuzzer.Add(Measurements{UplinkMbit: 5, TransferTime: time.Minute}.Encode())
-	fuzzer.Add([]byte(`{"version":1,"uplink_mbit":1e-300,"transfer_nanoseconds":-1}`))
+	fuzzer.Add(Measurements{Leads: [8]time.Duration{time.Second}, TransferTime: time.Minute}.Encode())
+	fuzzer.Add([]byte(`{"version":1,"lead_nanoseconds":[-1],"transfer_nanoseconds":-1}`))
 	fuzzer.Fuzz(func(t *testing.T, data []byte) {
 		measurements, _ := DecodeMeasurements(data) // An error gives the zero value.
 		f := newFixture(t, false, 1000)
@@ -129,50 +141,11 @@ func FuzzStoredMeasurements(fuzzer *testing.F) {
 
 // openNextRound decides the round and opens another with the same number, in which the neighbours are still connected.
 func (f *fixture) openNextRound() {
-	f.MarkDecided()
+	f.MarkDecided(f.now, buildTable(getPayloadID(f.Self)))
 	f.collectOutput()
 	clear(f.messages)
 	f.dag.graceEnd.Clear()
 	f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
-}
-
-// The uplink is fast, but most base neighbours request every offered chunk and acknowledge none.
-func TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound(t *testing.T) {
-	for _, honestCount := range []int{0, 2} {
-		f := newFixture(t, false, 1000)
-		faulty := f.neighbors[:len(f.neighbors)-honestCount]
-		var durations []time.Duration
-		for range 12 {
-			f.Release(f.now, Key{ID: getPayloadID(lightLab)})
-			start, requested := f.now, map[genesis.Participant]update.ChunkSet{}
-			for ; f.publisher.isUploading() && f.now < start+f.timing.Period; f.advance(200 * millisecond) {
-				for _, peer := range slices.Clone(f.machine.connected) {
-					if !slices.Contains(f.neighbors, peer) {
-						f.machine.RemovePeer(f.now, peer)
-					}
-				}
-				for _, peer := range f.neighbors {
-					if f.findPeer(peer) == nil {
-						f.machine.AddPeer(f.now, peer)
-					}
-					if !f.findPeer(peer).isOpen {
-						f.receive(peer, Message{IsReply: true})
-					}
-					message := Message{Interest: allChunks, Requests: listSegments(f.getOffer(peer)&^requested[peer], lightLab)}
-					if !slices.Contains(faulty, peer) {
-						message.Announcements = listChunks(requested[peer], lightLab)
-					}
-					f.receive(peer, message)
-					requested[peer] = f.getOffer(peer)
-				}
-			}
-			durations = append(durations, f.now-start)
-			f.openNextRound()
-		}
-		if limit := durations[0] + f.timing.MaxAcknowledgementGap(); slices.Max(durations) > limit {
-			t.Errorf("with %d honest base neighbours the uploads take %v, expected at most %v", honestCount, durations, limit)
-		}
-	}
 }
 
 func TestReportedTransferTimesAreNotRelayed(t *testing.T) {
@@ -227,7 +200,7 @@ func TestFirstAdviceCountsOnASixthOfTheDeclaredCapacities(t *testing.T) {
 			file.Members[index].CapacityMbit = 50
 		}
 	})
-	// The transfer takes 11 s at the declared capacities, and the lab's own upload needs a lead of 42 s.
+	// The transfer takes 11 s at the declared capacities, and the lab's own upload needs a lead of 46 s.
 	if lead := f.GetPublishLead(); lead < 50*time.Second || lead > 55*time.Second {
 		t.Errorf("the lead is %v, expected 50 to 55 s for a transfer of 68 s", lead)
 	}

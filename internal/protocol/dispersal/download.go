@@ -87,7 +87,7 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 	offered := d.missing[p.id] &^ d.entries[p.id].pending & *d.getAvailable(p, p.id)
 	candidates := d.removeOffered(p.id, offered)
 	// On a link far below its capacity the holders' uplinks may be the limit, and a light node's has no other use.
-	if !p.isFull && d.linkMbit < d.Config.CapacityMbit(d.Self) {
+	if !p.isFull && (d.linkMbit < d.Config.CapacityMbit(d.Self) || d.meter.isUnderused) {
 		candidates = offered
 	}
 	if first := candidates&p.firstCopies | offered&d.failed[p.id]; first != 0 {

@@ -386,6 +386,7 @@ func TestNeighborsThatDeliverNothingGetOnlySpareUploadCapacity(t *testing.T) {
 	f.addHeaders(labs...)
 	f.announce(fast, primaryChunks, labs...)
 	f.advance(2*time.Second, fast)
+	clear(f.findPeer(fast).available)
 	f.receive(greedy, Message{Requests: listSegments(primaryChunks, labs...)})
 	for _, lab := range labs[:30] {
 		f.receive(fast, Message{Requests: listSegments(0xf800, lab)})

@@ -27,6 +27,7 @@ round_trip = "100ms"
 
 const lateUpload = "[[publish]]\nbefore_deadline = '500ms'\n"
 
+// A segment that arrives at the deadline holds the round for the straggler timeout of 3 s.
 // Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
 func TestDripHoldsOnlyTheRoundThatStartsItsBackoff(t *testing.T) {
 	const slowerUpload = "factor = 10\n"
@@ -41,7 +42,7 @@ func TestDripHoldsOnlyTheRoundThatStartsItsBackoff(t *testing.T) {
 		{"drip at the deadline with seed 2", "seed = 2" + trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 2},
 		{"drip on slow links", slowLinks + slowUpload, 3.2 + 45, 3.2 + 45},
 		{"drip at true size", trueSize + slowUpload, 1.8 + 46, 1.8 + 46},
-		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 120, 3.2 + 120},
+		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 123, 3.2 + 120},
 		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120, 1.8 + 120},
 		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25, 25},
 	} {

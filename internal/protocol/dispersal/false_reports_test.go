@@ -3,7 +3,6 @@ package dispersal
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
@@ -13,25 +12,6 @@ func (f *fixture) removeBaseNeighbors(count int) []genesis.Participant {
 	removed := slices.Clone(f.machine.base[:count])
 	f.machine.base = f.machine.base[count:]
 	return removed
-}
-
-func TestUnrequestedPeersCannotDeclareAnUplinkFast(t *testing.T) {
-	f := newFixture(t, true, 1000)
-	faulty, labs := f.removeBaseNeighbors(3), f.listLightLabs(8)
-	f.connect(append(slices.Clone(faulty), f.machine.base[0])...)
-	f.addHeaders(labs...)
-	f.storeChunks(primaryChunks, labs...)
-	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
-	for _, peer := range faulty {
-		f.receive(peer, Message{Requests: append(listSegments(1, f.Self), listSegments(primaryChunks, labs...)...)})
-	}
-	f.advance(500 * millisecond)
-	for _, peer := range faulty {
-		f.receive(peer, Message{ReceivedCount: 1<<64 - 1})
-	}
-	if f.advance(3 * time.Second); f.publisher.isUplinkFast {
-		t.Error("the uplink counts as fast")
-	}
 }
 
 func TestFalseTransferTimesOfAMinorityMoveNoAdvice(t *testing.T) {

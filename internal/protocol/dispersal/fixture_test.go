@@ -75,10 +75,13 @@ type fixture struct {
 	t   testing.TB
 	dag *fakeConsensus
 	now time.Duration
+	// confirmsSends makes the neighbours confirm every segment at once, so that the send window holds nothing back.
+	confirmsSends bool
 
 	// These fields accumulate the output. requests holds those that the test has not answered.
 	requests                     map[genesis.Participant][]segmentKey
 	messages                     map[genesis.Participant][]Message
+	sentSegments                 map[genesis.Participant][]update.SegmentID
 	sentCounts                   map[genesis.Participant]int
 	neighbors, unavailable       []genesis.Participant
 	abandoned                    []genesis.Participant
@@ -110,7 +113,7 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 		t:        t,
 		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount)},
 		requests: map[genesis.Participant][]segmentKey{}, messages: map[genesis.Participant][]Message{},
-		sentCounts: map[genesis.Participant]int{},
+		sentCounts: map[genesis.Participant]int{}, sentSegments: map[genesis.Participant][]update.SegmentID{}, confirmsSends: true,
 	}
 	for creator := range f.dag.pieceCounts {
 		f.dag.pieceCounts[creator] = labCount * stripeCount
@@ -157,6 +160,10 @@ func (f *fixture) collectOutput() {
 	}
 	for _, send := range ready.Sends {
 		f.sentCounts[send.Peer] += len(send.Segments)
+		if f.sentSegments[send.Peer] = append(f.sentSegments[send.Peer], send.Segments...); f.confirmsSends {
+			f.receive(send.Peer, Message{ReceivedCount: uint64(len(send.Segments))})
+			defer f.collectOutput()
+		}
 	}
 	for _, job := range ready.Audits {
 		f.HandleAudit(f.now, job.Header.Participant, job.Stripes)

@@ -36,7 +36,7 @@ type holders struct {
 	primaryChunks, activeChunks update.ChunkSet
 	// spareChunks are those for which the node is needed if f creators fail. It is empty if they can be fetched within the grace period.
 	spareChunks update.ChunkSet
-	// holderTimeout is the HolderTimeout, and longer while the CPU is saturated. Substitutes would then add to the delay that they react to.
+	// holderTimeout is the HolderTimeout, and longer in an early round and while the CPU is saturated. Substitutes would then add to the delay that they react to.
 	holderTimeout time.Duration
 	// isTransferLong says that progress notes can spread before the transfer ends.
 	isTransferLong bool
@@ -138,9 +138,14 @@ func (h *holders) selectSpareChunks() update.ChunkSet {
 }
 
 // updateHolderTimeout follows a rising lag at once, and a falling one by half of the elapsed time, because the lag fluctuates.
-func (h *holders) updateHolderTimeout() {
-	h.holderTimeout = max(h.holderTimeout-h.timing.TransferPoll()/2, h.timing.HolderTimeout()+h.timing.SaturationDelay(h.Consensus.GetLag()))
-	h.timing.ProcessingDelay = h.holderTimeout - h.timing.HolderTimeout()
+func (h *holders) updateHolderTimeout(now time.Duration) {
+	h.timing.ProcessingDelay = max(h.timing.ProcessingDelay-h.timing.TransferPoll()/2, h.timing.SaturationDelay(h.Consensus.GetLag()))
+	timeout := h.timing.HolderTimeout()
+	// Before the deadline of an early round, holders spread their few events with endorsements over a transfer that may take minutes.
+	if graceEnd, isClosed := h.Consensus.GetGraceEnd(); isClosed && h.demand == nil {
+		timeout = max(timeout, min((graceEnd-h.timing.Grace()-now)/16, h.estimateTransferTime(h.Layout.GetPrimaryLoad())/8))
+	}
+	h.holderTimeout = timeout + h.timing.ProcessingDelay
 }
 
 // isCPUSaturated reports whether the node's CPU limits the transfer, whose rate then says nothing about its link or its peers.
@@ -235,7 +240,7 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		endorsesTooFew := auditedCount >= step && 3*endorsed < lagThreshold*auditedCount
 		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= auditedCount
 		// On saturated CPUs progress is uneven, and the downloads of substitutes displace those of the holders. Only none at all counts.
-		if h.holderTimeout > h.timing.HolderTimeout() {
+		if h.isCPUSaturated() {
 			storesTooFew, endorsesTooFew, hasStopped = storesTooFew && h.noted[creator] == 0, endorsesTooFew && endorsed == 0, false
 		}
 		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(lattice.Slot(creator)))

@@ -29,7 +29,7 @@ func (a *advisor) measureIdleTime(now time.Duration) {
 		count += a.Consensus.CountEndorsedPieces(creator)
 	}
 	// The chunks of both request pools share the link, and may all arrive together.
-	if now-meter.progressAt > a.timing.DeliveryTimeout()+getTransferTime(2*minTotalWindows*a.Geometry.ChunkBytes, a.linkMbit) {
+	if now-meter.progressAt > 2*a.timing.ProgressTimeout()+getTransferTime(2*minTotalWindows*a.Geometry.SegmentBytes, a.linkMbit) {
 		if last := len(meter.intervals) - 1; last >= 0 && meter.intervals[last].start == meter.progressAt {
 			meter.intervals = meter.intervals[:last]
 		}

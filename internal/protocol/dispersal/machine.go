@@ -95,13 +95,11 @@ type Machine struct {
 	// ownTransferTime is the TransferTime that this process has measured as a full node, and reports to its neighbours.
 	// restoredTransferTime is that of SetMeasurements.
 	ownTransferTime, restoredTransferTime time.Duration
-	// wasUploadIncomplete says that the last round with an own payload was decided before that was acknowledged.
-	wasUploadIncomplete bool
+	// uploadTime is the duration of the last own upload, or 0.
+	uploadTime time.Duration
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
-	// confirmedMbit is the highest rate at which the neighbours have confirmed chunks in the open round, or 0.
-	confirmedMbit float64
-	stragglers    straggler.History
+	stragglers   straggler.History
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
 }

@@ -9,30 +9,25 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 const (
 	measurementsVersion = 1
-	// These bounds keep the arithmetic on measured, reported and stored values within range.
-	minUplinkMbit   = 1e-3
+	// maxTransferTime keeps the arithmetic on measured, reported and stored values within range.
 	maxTransferTime = 24 * time.Hour
 	// The transfer counts as done once all but 1/stragglerDivisor of the timely updates have enough endorsements.
 	stragglerDivisor = 10
 	// maxExtrapolation bounds the transfer time of a round that ran out of time, as a multiple of the observed one.
 	maxExtrapolation = 3
-	// The rate on which the advice counts rises by maxUplinkGrowth per upload, and is at least minUplinkShare of the last one.
-	// That bounds the training time that one outage costs.
-	maxUplinkGrowth, minUplinkShare = 8.0 / 7, 0.25
 )
 
-// Measurements is what the publish advice rests on. It outlives a process. A field is 0 until it is measured.
+// Measurements is what the publish advice and the send window rest on. It outlives a process. A field is 0 until it is measured.
 type Measurements struct {
-	// UplinkMbit is the rate at which the last upload of an own payload was acknowledged, whether or not it was completed.
-	UplinkMbit float64 `json:"uplink_mbit"`
-	// EarlierUplinkMbit is the result of getReliableUplinkMbit before that upload.
-	EarlierUplinkMbit float64 `json:"earlier_uplink_mbit,omitempty"`
+	// Leads holds the leads that the last uploads have needed, the newest first.
+	Leads [8]time.Duration `json:"lead_nanoseconds"`
+	// WindowBytes is the size of the sendWindow.
+	WindowBytes int `json:"window_bytes"`
 	// TransferTime is the time in which the network brings a round's updates to enough holders.
 	TransferTime time.Duration `json:"transfer_nanoseconds"`
 }
@@ -42,13 +37,9 @@ type storedMeasurements struct {
 	Measurements
 }
 
-// getReliableUplinkMbit returns the rate on which the advice counts, or 0. It falls at once and rises slowly, because an upload is
-// fast while the other users of a shared uplink are idle. See journal/bugs/bug-shared-uplink-loses-updates.md.
-func (m Measurements) getReliableUplinkMbit() float64 {
-	if m.EarlierUplinkMbit == 0 {
-		return m.UplinkMbit
-	}
-	return min(m.UplinkMbit, max(m.EarlierUplinkMbit*maxUplinkGrowth, m.UplinkMbit*minUplinkShare))
+func (m *Measurements) addLead(lead time.Duration) {
+	copy(m.Leads[1:], m.Leads[:])
+	m.Leads[0] = min(lead, maxTransferTime)
 }
 
 // Encode returns the stored form.
@@ -69,8 +60,8 @@ func DecodeMeasurements(data []byte) (Measurements, error) {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return Measurements{}, err
 	}
-	isValidRate := (stored.UplinkMbit == 0 || stored.UplinkMbit >= minUplinkMbit) && stored.EarlierUplinkMbit >= 0
-	if stored.Version != measurementsVersion || !isValidRate || stored.TransferTime < 0 || stored.TransferTime > maxTransferTime {
+	durations := append(stored.Leads[:], stored.TransferTime)
+	if stored.Version != measurementsVersion || uint(stored.WindowBytes) > 1<<40 || slices.Min(durations) < 0 || slices.Max(durations) > maxTransferTime {
 		return Measurements{}, fmt.Errorf("invalid values %+v, or a version other than %d", stored, measurementsVersion)
 	}
 	return stored.Measurements, nil
@@ -90,95 +81,6 @@ func EstimatePublishLead(options RoundOptions, measurements Measurements) time.D
 	a.applyLinkRate(0)
 	a.transferLead = a.computeTransferLead()
 	return min(a.computeLead(measurements), a.timing.MaxPublishLead())
-}
-
-// uploadMeter measures the own upload over the time in which sent chunks are unacknowledged. At other times the
-// receivers limit the rate, and not the uplink.
-type uploadMeter struct {
-	busySince machine.Deadline
-	busyFor   time.Duration
-	// isCongested says that the upload has been busy for a ChunkTimeout, with most receivers waiting, and has been busy since.
-	isCongested bool
-	// isResumed says that an earlier process began the upload. Its chunks are acknowledged at once, so no rate is measured.
-	isResumed bool
-	// The distinct acknowledged chunks became distinctCount when busyFor was progressedAfter.
-	distinctCount   int
-	progressedAfter time.Duration
-	// The last long gap between acknowledgements ended when busyFor was gapEndedAfter. At least afterGapCount chunks were sent later.
-	gapEndedAfter time.Duration
-	afterGapCount int
-}
-
-func (pub *publisher) measureUpload(now time.Duration) {
-	own, acknowledgedCount, receiverCount, waitingCount := pub.publication, 0, 0, 0
-	since, isBusy := own.meter.busySince.Get()
-	wasCongested := own.meter.isCongested
-	if own.meter.isCongested = false; !isBusy || own.wasComplete || pub.isDecided {
-		return
-	}
-	for _, p := range pub.fullPeers {
-		acknowledged := p.sentOwn & *pub.getAvailable(p, pub.Self)
-		// A peer also announces a chunk that it has from another source, while the lab's copy is still queued.
-		if p.confirmsChunks {
-			acknowledgedCount += min(acknowledged.Count(), p.linkConfirmedCount)
-		} else {
-			acknowledgedCount += acknowledged.Count()
-		}
-		receiverCount += min(p.sentOwn.Count(), 1)
-		waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
-	}
-	own.meter.busyFor, own.meter.busySince = own.meter.busyFor+now-since, machine.At(now)
-	own.meter.isCongested = own.meter.busyFor >= pub.timing.ChunkTimeout() && (2*waitingCount > receiverCount || wasCongested && waitingCount > 0)
-	if waitingCount == 0 {
-		own.meter.busySince.Clear()
-	}
-	pub.recordAcknowledgementGap(receiverCount)
-	// The first acknowledgements take a round trip, which says nothing about the rate.
-	if !own.meter.isResumed && (own.meter.busyFor >= pub.timing.ChunkTimeout()/2 || own.acknowledged == pub.Geometry.GetAllChunks()) {
-		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * pub.Geometry.ChunkBytes * 8)
-		pub.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), pub.getRateAfterGap(), minUplinkMbit)
-	}
-}
-
-// recordAcknowledgementGap finds gaps of over a DeliveryTimeout. One is an outage, or else the time in which a slow uplink has sent
-// one message to each of receiverCount receivers in parallel. In both cases their further messages are sent after it.
-func (pub *publisher) recordAcknowledgementGap(receiverCount int) {
-	meter, count := &pub.publication.meter, pub.publication.acknowledged.Count()
-	if count <= meter.distinctCount {
-		return
-	}
-	if meter.busyFor-meter.progressedAfter > pub.timing.DeliveryTimeout() {
-		meter.gapEndedAfter, meter.afterGapCount = meter.busyFor, pub.Geometry.ChunkCount-meter.distinctCount-pub.countParallelChunks(receiverCount)
-	}
-	meter.distinctCount, meter.progressedAfter = count, meter.busyFor
-}
-
-// countParallelChunks returns the number of chunks in one message to each of receiverCount receivers.
-func (pub *publisher) countParallelChunks(receiverCount int) int {
-	return receiverCount * max(update.MaxSegmentBytes/pub.Geometry.ChunkBytes, 1)
-}
-
-// getRateAfterGap returns a lower bound of the uplink's rate since the last gap of a complete upload, up to previousMbit, or 0.
-// See journal/bugs/bug-outage-measured-as-uplink.md.
-func (pub *publisher) getRateAfterGap() float64 {
-	own := pub.publication
-	if own.meter.afterGapCount <= 0 || own.acknowledged != pub.Geometry.GetAllChunks() {
-		return 0
-	}
-	elapsed := own.meter.busyFor - own.meter.gapEndedAfter + pub.timing.TransferPoll()
-	return min(float64(own.meter.afterGapCount*pub.Geometry.ChunkBytes*8)/float64(elapsed.Microseconds()), own.previousMbit)
-}
-
-// finishUploadMeasurement lowers a light node's rate by the chunks that holders had to request again, for which the advice must leave
-// time too. Each neighbour can add at most one payload.
-func (pub *publisher) finishUploadMeasurement() {
-	own, m, sentCount := pub.publication, pub.machine, 0
-	for _, p := range pub.fullPeers {
-		sentCount += p.sentOwn.Count()
-	}
-	if m.wasUploadIncomplete = !own.wasComplete; own.wasComplete && m.measurements.UplinkMbit > 0 && !pub.isFull() && sentCount > pub.Geometry.ChunkCount {
-		m.measurements.UplinkMbit = max(m.measurements.UplinkMbit*float64(pub.Geometry.ChunkCount)/float64(sentCount), minUplinkMbit)
-	}
 }
 
 // transferMeter measures the network's transfer on a full node, from the median header until most updates have enough

@@ -75,12 +75,8 @@ type Message struct {
 	FirstCopies update.ChunkSet
 	// TransferMilliseconds, in a hello or reply, is the Measurements.TransferTime that the sender has measured itself.
 	TransferMilliseconds uint64
-	// ReceivedCount is the number of chunks that the sender has received from the receiver since it last said so.
-	// It only accompanies Requests, unless both ends have sent ConfirmsChunks.
+	// ReceivedCount is the number of segments that the sender has received from the receiver since it last said so.
 	ReceivedCount uint64
-	// ConfirmsChunks, in a hello or reply, offers a ReceivedCount after every chunk. It is encoded as a ReceivedCount that is
-	// present and 0, which earlier releases ignore.
-	ConfirmsChunks bool
 	// Announcements can be requested from the sender. Rejections are not available, unless the message announces them again.
 	// They were requested, or are offers of the sender's own payload that it withdraws.
 	Announcements, Rejections ChunkList
@@ -107,12 +103,11 @@ func (m *Message) Encode() []byte {
 		}
 		nextFlag <<= 1
 	}
-	isEncoded := func(value *uint64) bool { return *value != 0 || value == &m.ReceivedCount && m.ConfirmsChunks }
 	for _, value := range booleans {
 		addField(*value, 0)
 	}
 	for _, value := range integers {
-		addField(isEncoded(value), 8)
+		addField(*value != 0, 8)
 	}
 	for _, value := range strings {
 		addField(len(*value) > 0, 4+len(*value))
@@ -122,7 +117,7 @@ func (m *Message) Encode() []byte {
 	}
 	data := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(make([]byte, 0, size), m.Round), flags)
 	for _, value := range integers {
-		if isEncoded(value) {
+		if *value != 0 {
 			data = binary.BigEndian.AppendUint64(data, *value)
 		}
 	}
@@ -150,7 +145,6 @@ func DecodeMessage(data []byte) (Message, error) {
 	for _, value := range integers {
 		if takeFlag() {
 			*value = reader.Uint64()
-			message.ConfirmsChunks = value == &message.ReceivedCount && *value == 0
 		}
 	}
 	for _, value := range strings {

@@ -169,7 +169,11 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 		if p == nil || !p.isOpen {
 			return now >= m.requestedAt[id]+min(r.timing.NeighborSetup()+r.timing.ProcessingDelay, 2*r.timing.ChunkTimeout())
 		}
-		isOnlyPath := isIsolated && !p.hasFailed && 2*m.countConnected(m.temporary) <= maxTemporaryNeighbors
+		// The acknowledgements of a receiver end with its link.
+		if r.publisher.isUploading() && (p.assigned != 0 && p.failureCount == 0 && p.receiverState < receiverSuspect || r.publisher.isReceiving(p)) {
+			return false
+		}
+		isOnlyPath := isIsolated && p.failureCount == 0 && 2*m.countConnected(m.temporary) <= maxTemporaryNeighbors
 		return !isOnlyPath && now >= p.activeAt+r.timing.ChunkTimeout()
 	}
 	isCandidate := func(id genesis.Participant) bool {

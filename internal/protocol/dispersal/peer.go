@@ -19,18 +19,11 @@ const handshakeCost = 256 << 10
 type peer struct {
 	id     genesis.Participant
 	isFull bool
-	// sentCount and deliveredCount count the chunks sent to the peer, and the requested ones that it delivered.
+	// sentCount counts the segments sent to the peer, except first copies, and deliveredCount the requested ones that it delivered.
 	sentCount, deliveredCount int
-	// lostCount is the part of sentCount that was own chunks which no neighbour had acknowledged when their link closed.
-	lostCount int
-	// confirmedCount is the number of received chunks that it has reported during the own upload.
-	confirmedCount int
-	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
-	hasFailed, hasEverFailed bool
-	// firstAssigned is what it had been assigned when the upload was first complete.
-	firstAssigned update.ChunkSet
-	// isSlowReceiver and isSuspect are the results of markSlowReceivers.
-	isSlowReceiver, isSuspect bool
+	// plannedCount is the number of its first copies in the first attempt, and failureCount that of the attempts in which it left any unacknowledged.
+	plannedCount, failureCount int
+	receiverState              receiverState
 	// transferTime is the one that it has reported.
 	transferTime time.Duration
 	// hasSentProof bounds the closing proofs that it makes this node verify.
@@ -46,22 +39,17 @@ type link struct {
 	// available holds the chunks that the peer announced, by participant. If either end is a light node, its one
 	// element is for that node's payload.
 	available []update.ChunkSet
-	// firstCopies are the FirstCopies of the peer, and assigned those that it was sent. offered holds the chunks of the own
-	// payload that it may request.
-	firstCopies, assigned, offered update.ChunkSet
-	// sentOwn holds the chunks of the own payload that it was sent. The chunks in flight are lost when the link closes.
-	sentOwn  update.ChunkSet
-	ownCount int
+	// firstCopies are the FirstCopies of the peer.
+	firstCopies update.ChunkSet
+	// These are chunks of the own payload: its first copies, those that it may request, the first copies that it has requested,
+	// and all that it was sent.
+	assigned, offered, claimed, sentOwn update.ChunkSet
+	ownRequestCount                     int
 	// A slow upload of the peer's own payload does not hold up the requests for what it relays.
 	asLab, asHolder source
-	// deferred holds the requests that wait for spare upload capacity.
-	deferred []update.SegmentID
-	// blockedSince is when the sendWindow first held back one of the deferred requests.
-	blockedSince machine.Deadline
-	// confirmsChunks says that both ends are full nodes, and that the peer sends Message.ReceivedCount also without requests.
-	confirmsChunks bool
-	// linkSentCount counts the chunks sent to such a peer, and linkConfirmedCount those that it has reported.
-	linkSentCount, linkConfirmedCount int
+	// queues holds its requests by sendClass.
+	queues [classOverQuota][]update.SegmentID
+	flight flight
 	// unreportedCount is the next Message.ReceivedCount.
 	unreportedCount int
 	// activeAt is when the link opened or a chunk last moved.
@@ -112,9 +100,6 @@ func (r *Round) addPeer(now time.Duration, id genesis.Participant) {
 func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
 	if p := r.findPeer(id); p != nil {
 		r.downloads.cancelRequests(p)
-		if r.publisher.isUploading() {
-			p.lostCount += (p.sentOwn &^ r.publisher.publication.acknowledged).Count() * r.Geometry.SegmentsPerChunk
-		}
 		p.link = nil
 		isRemoved := func(other *peer) bool { return other == p }
 		r.peers, r.fullPeers = slices.DeleteFunc(r.peers, isRemoved), slices.DeleteFunc(r.fullPeers, isRemoved)
@@ -149,17 +134,15 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if message.IsHello {
 		r.downloads.cancelRequests(p)
 		clear(p.available)
-		p.deferred = nil
+		clear(p.queues[:])
+		p.flight = flight{}
 		p.outbox.IsReply, p.outbox.Interest = true, r.downloads.interest
 	}
 	if isHandshake {
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
 		if !wasOpen {
-			p.confirmsChunks = message.ConfirmsChunks && p.isFull && r.isFull()
-		}
-		if !wasOpen && r.publisher.isUploading() && slices.Contains(r.machine.base, p.id) {
-			r.publisher.reassignUnsentChunks()
+			r.publisher.reassignUnclaimedChunks(p)
 		}
 		p.outbox.FirstCopies, p.outbox.Announcements = p.assigned, nil
 		r.advisor.receiveTransferTime(p, message.TransferMilliseconds)
@@ -168,10 +151,6 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if added := message.Interest &^ p.interest; added != 0 || isHandshake {
 		p.interest |= added
 		r.announceStored(p, added)
-	}
-	p.linkConfirmedCount += int(min(message.ReceivedCount, uint64(p.countUnconfirmedChunks())))
-	if r.publisher.isUploading() {
-		p.confirmedCount += int(min(message.ReceivedCount, uint64(p.sentCount-p.confirmedCount)))
 	}
 	if r.isFull() {
 		r.downloads.receiveFirstCopies(p, message.FirstCopies)
@@ -182,8 +161,16 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	for participant, index := range message.Announcements.All() {
 		*r.getAvailable(p, participant) |= 1 << index
 	}
+	if r.publisher.isUploading() {
+		r.publisher.readAcknowledgements(now)
+	}
+	r.uploads.window.confirmSegments(now, p, message.ReceivedCount)
 	r.scheduleStep(now)
-	return errors.Join(r.uploads.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
+	err := r.uploads.queueRequests(now, p, message.Requests)
+	if len(message.Requests) > 0 || message.ReceivedCount > 0 {
+		r.uploads.sendSegments(now)
+	}
+	return errors.Join(err, r.receiveClosing(now, p, message))
 }
 
 func (r *Round) validateMessage(p *peer, message *Message) error {
@@ -202,8 +189,8 @@ func (r *Round) validateMessage(p *peer, message *Message) error {
 	if (message.Interest|message.FirstCopies)&^r.Geometry.GetAllChunks() != 0 {
 		return fmt.Errorf("chunk set exceeds %d chunks", r.Geometry.ChunkCount)
 	}
-	if count := max(message.Requests.Count(), message.Rejections.Count()); count > maxPendingChunks {
-		return fmt.Errorf("%d requests or rejections, expected at most %d", count, maxPendingChunks)
+	if count := max(message.Requests.Count(), message.Rejections.Count()); count > maxPendingSegments {
+		return fmt.Errorf("%d requests or rejections, expected at most %d", count, maxPendingSegments)
 	}
 	if !p.isFull && len(message.Requests) > 0 {
 		return errors.New("a light node requests chunks")
@@ -221,12 +208,23 @@ func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
 	for index := 0; p.isFull && index < len(r.entries); index++ {
 		chunks := r.entries[index].stored & indexes
 		if index == int(r.Self) && r.publisher.publication != nil {
-			if r.publisher.publication.wasComplete {
+			if r.publisher.publication.state == uploadComplete {
 				p.offered |= indexes
 			}
 			chunks = p.offered & (indexes | p.assigned)
 		}
 		p.outbox.Announcements.Add(genesis.Participant(index), chunks)
+	}
+}
+
+// rejectChunks ends p's requests for chunks, and any offer of them.
+func (r *roundState) rejectChunks(p *peer, participant genesis.Participant, chunks update.ChunkSet) {
+	if participant == r.Self && chunks != 0 {
+		p.offered &^= chunks
+		p.outbox.Announcements.removeChunks(participant, chunks)
+	}
+	if p.outbox.Rejections.Count()+chunks.Count() <= maxPendingSegments {
+		p.outbox.Rejections.Add(participant, chunks)
 	}
 }
 
@@ -243,7 +241,10 @@ func (r *Round) sendMessages() {
 	for _, p := range r.peers {
 		if p.isFull && p.isOpen {
 			for participant, index := range r.announcements.All() {
-				p.outbox.Announcements.Add(participant, 1<<index&p.interest&^p.available[participant])
+				// A holder that is late may still have a request for the chunk in its queue.
+				if p.asHolder.hasFailed || !p.available[participant].Contains(index) {
+					p.outbox.Announcements.Add(participant, 1<<index&p.interest)
+				}
 			}
 		}
 		if !r.mayDelayOutbox(p) {
@@ -256,17 +257,15 @@ func (r *Round) sendMessages() {
 // mayDelayOutbox reports whether p's outbox has only announcements, which can wait for the next request while the node has a backlog.
 func (r *Round) mayDelayOutbox(p *peer) bool {
 	m := &p.outbox
-	hasOnlyAnnouncements := !m.IsHello && !m.IsReply && m.Interest|m.FirstCopies == 0 && len(m.Requests)+len(m.Rejections) == 0
+	hasOnlyAnnouncements := !m.IsHello && !m.IsReply && m.Interest|m.FirstCopies == 0 && len(m.Requests)+len(m.Rejections)+p.unreportedCount == 0
 	return hasOnlyAnnouncements && len(r.downloads.queue) >= backlogUpdateCount && r.downloads.backlog != priorityNone && r.lastStep < p.sentAt+r.timing.TransferPoll()
 }
 
 func (r *Round) sendOutbox(p *peer) {
 	if p.outbox.Round = r.Round; p.outbox.IsHello || p.outbox.IsReply {
 		p.outbox.TransferMilliseconds = uint64(r.machine.ownTransferTime.Milliseconds())
-		p.outbox.ConfirmsChunks = p.isFull && r.isFull()
-	} else if len(p.outbox.Requests) > 0 || p.confirmsChunks {
-		p.outbox.ReceivedCount = uint64(machine.Take(&p.unreportedCount))
 	}
+	p.outbox.ReceivedCount = uint64(machine.Take(&p.unreportedCount))
 	if data := p.outbox.Encode(); data != nil {
 		r.ready.Send(p.id, machine.ChannelPayloadControl, data)
 		p.sentAt = r.lastStep

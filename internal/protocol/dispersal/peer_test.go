@@ -18,7 +18,7 @@ var invalidMessages = map[string]Message{
 	"unknown interest":    {Interest: 1 << stripeCount},
 	"partial entry":       {Rejections: ChunkList{0}},
 	"short reveal":        {Reveal: []byte{1}},
-	"too many requests":   {Requests: slices.Repeat(listSegments(1, lightLab), maxPendingChunks+1)},
+	"too many requests":   {Requests: slices.Repeat(listSegments(1, lightLab), maxPendingSegments+1)},
 }
 
 func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {

@@ -1,124 +1,97 @@
 package dispersal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-const maxAttemptDoublings = 2
-
-// An attempt with fewer than smallChunkCount chunks reaches too few neighbours to show which ones are frozen.
-const smallChunkCount = 8
-
 // publisher is the lab's side of a Round, on full and light nodes alike. It knows nothing of the holder's downloads.
 type publisher struct {
 	*roundState
-
 	// publication is nil until Release.
 	publication *publication
-	// isUplinkFast says that the neighbours have confirmed chunks at fastUplinkMbit, or minNominalShare of the link rate, during the own upload.
-	isUplinkFast bool
 }
 
+type uploadState uint8
+
+const (
+	// While the upload is running, each chunk is sent to one neighbour at a time.
+	uploadRunning uploadState = iota
+	// The upload is complete once every chunk has been acknowledged. Neighbours then fetch what they find nowhere else.
+	uploadComplete
+)
+
 // publication is the upload of the own payload. In each attempt the lab assigns every unacknowledged chunk to one
-// neighbour as a first copy. It offers further copies only of acknowledged chunks, and from the second attempt on.
+// neighbour as a first copy (journal/upload-window.md).
 type publication struct {
 	key        Key
+	state      uploadState
 	releasedAt time.Duration
-	// acknowledged chunks are announced by a neighbour. acknowledgedBefore were so when the attempt began.
-	acknowledged, acknowledgedBefore update.ChunkSet
-	attemptCount                     int
-	wasComplete                      bool
-	// unclaimed chunks are offered to all neighbours, and sent only to the first that requests them.
-	unclaimed update.ChunkSet
-	// attemptAt is when the attempt began, and activeAt when a chunk was last requested or acknowledged.
-	attemptAt, activeAt time.Duration
-	// attemptEnd is set once half of the attempt's receivers are done.
+	// acknowledged chunks are announced by a neighbour.
+	acknowledged update.ChunkSet
+	attemptCount int
+	// activeAt is when a first copy was last requested, under way or acknowledged.
+	activeAt time.Duration
+	// attemptEnd is set once half of the receivers are done, and is set anew when sentCount reaches expectedCount.
 	attemptEnd machine.Deadline
+	// sentCount counts the segments of first copies.
+	sentCount, expectedCount int
 	// nextReadBack is when the lab connects to one more full node, in case all its neighbours announce its chunks without serving
 	// them.
 	nextReadBack time.Duration
-	meter        uploadMeter
-	// expectedMbit is the rate of the previous upload, or a cautious one. previousMbit is that rate, or the slowest supported one.
-	expectedMbit, previousMbit float64
-	// observedMbit is the highest mean rate of the acknowledgements of this upload, which is a lower bound of the uplink's rate.
-	observedMbit float64
+	timer        uploadTimer
 }
 
 // Release distributes the own payload, which is stored, and reveals its key once the round is closed.
 // Only the first payload counts (journal/source-selection.md). A further call says that its damaged chunks are stored again.
 func (r *Round) Release(now time.Duration, key Key) {
-	if r.publisher.publication != nil && r.entries[r.Self].id == key.ID {
-		r.announceRepairedChunks(now)
+	isStored := r.Stored[key.ID] == r.Geometry.GetAllChunks()
+	if r.Resume(now, key); r.entries[r.Self].id == key.ID {
+		own := r.publisher.publication
+		// The chunks of an earlier process may be acknowledged at once, which says nothing about the uplink.
+		own.timer.isEnabled = own.timer.isEnabled || own.releasedAt == now && !isStored
+		r.entries[r.Self].stored = r.Geometry.GetAllChunks()
+		r.publisher.assignFirstCopies()
+		r.scheduleStep(now)
 	}
-	r.startPublication(now, key, r.Geometry.GetAllChunks())
 }
 
 // Resume is Release for a payload of an earlier process, of which the node has only the chunks in RoundOptions.Stored.
-func (r *Round) Resume(now time.Duration, key Key) { r.startPublication(now, key, 0) }
-
-func (r *Round) startPublication(now time.Duration, key Key, newChunks update.ChunkSet) {
-	e := &r.entries[r.Self]
-	if r.publisher.publication != nil || (e.state != stateUnknown && e.id != key.ID) {
+func (r *Round) Resume(now time.Duration, key Key) {
+	if e := &r.entries[r.Self]; r.publisher.publication != nil || (e.state != stateUnknown && e.id != key.ID) {
 		return
 	}
 	r.selectPayload(key.ID)
-	meter := uploadMeter{isResumed: newChunks&^e.stored == 0}
-	e.stored |= newChunks
 	// Holders request nothing before the header has reached them.
 	r.publisher.publication = &publication{
-		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
-		expectedMbit: r.advisor.getExpectedUplinkMbit(r.machine.measurements),
-		previousMbit: cmp.Or(r.machine.measurements.UplinkMbit, r.getSlowestUplinkMbit()),
+		key: key, releasedAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
+		timer: uploadTimer{lastPoll: now},
 	}
-	r.machine.measurements.EarlierUplinkMbit = r.machine.measurements.getReliableUplinkMbit()
 	r.publisher.assignFirstCopies()
-	r.publisher.offerFurtherCopies(now)
 	r.revealKey()
 	r.scheduleStep(now)
 }
 
-// announceRepairedChunks repeats the offers of the own chunks that were absent or damaged, whose requests were rejected.
-func (r *Round) announceRepairedChunks(now time.Duration) {
-	e := &r.entries[r.Self]
-	repaired := r.Geometry.GetAllChunks() &^ e.stored
-	if repaired == 0 {
+// MarkDecided ends the search for receivers of the own payload, which the node still serves.
+func (r *Round) MarkDecided(now time.Duration, table certificate.Table) {
+	if r.isDecided {
 		return
 	}
-	e.stored |= repaired
-	for _, p := range r.fullPeers {
-		p.sentOwn &^= repaired
-		p.outbox.Announcements.Add(r.Self, repaired&p.offered)
-	}
-	r.scheduleStep(now)
-}
-
-// MarkDecided ends the search for receivers of the own payload, which the node still serves.
-func (r *Round) MarkDecided() {
-	if r.publisher.publication != nil && !r.isDecided {
-		r.publisher.countLastAcknowledgements()
-		r.publisher.finishUploadMeasurement()
-	}
-	if !r.isDecided {
+	if r.publisher.publication != nil {
+		r.publisher.readAcknowledgements(now)
+		r.advisor.recordUpload(r.publisher.publication)
+		// Whatever the cause was, an earlier publish may avoid it.
+		if outcome := table[r.Self].Kind; outcome == certificate.Missing || outcome == certificate.Rejected {
+			r.machine.measurements.addLead(2 * r.GetPublishLead())
+		}
 	}
 	r.isDecided = true
 	r.advisor.saveMeasurements()
-}
-
-// countLastAcknowledgements advances a running upload to the last message, if that arrived after the last poll.
-func (pub *publisher) countLastAcknowledgements() {
-	var lastMessageAt time.Duration
-	for _, p := range pub.fullPeers {
-		lastMessageAt = max(lastMessageAt, p.lastMessageAt)
-	}
-	if measuredAt, isBusy := pub.publication.meter.busySince.Get(); isBusy && !pub.publication.wasComplete && lastMessageAt >= measuredAt {
-		pub.advancePublication(lastMessageAt)
-	}
 }
 
 func (pub *publisher) isUploading() bool {
@@ -127,123 +100,106 @@ func (pub *publisher) isUploading() bool {
 
 // offerChunks lets p request chunks of the own payload. A full node's neighbours have said which ones they need.
 func (pub *publisher) offerChunks(p *peer, chunks update.ChunkSet) {
-	if pub.isFull() {
+	if chunks &= pub.entries[pub.Self].stored; pub.isFull() {
 		chunks &= p.interest | p.assigned
 	}
 	p.outbox.Announcements.Add(pub.Self, chunks&^p.offered&^*pub.getAvailable(p, pub.Self))
 	p.offered |= chunks
 }
 
-// advancePublication ends an attempt when the upload stalls, or when most receivers are done and the rest take much longer.
+// readAcknowledgements finds the chunks that the connected receivers have announced.
+func (pub *publisher) readAcknowledgements(now time.Duration) {
+	own := pub.publication
+	if own == nil {
+		return
+	}
+	var acknowledged, claimed update.ChunkSet
+	hasTrustedReceiver := slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return p.isOpen && p.receiverState < receiverSuspect })
+	for _, p := range pub.fullPeers {
+		if claimed |= p.claimed; p.receiverState < receiverSuspect || !hasTrustedReceiver {
+			acknowledged |= *pub.getAvailable(p, pub.Self)
+		}
+	}
+	own.timer.advance(now, own.state == uploadRunning && claimed&^own.acknowledged != 0, pub.confirmedAt)
+	if acknowledged&^own.acknowledged != 0 {
+		own.activeAt = now
+	}
+	if own.acknowledged = acknowledged; acknowledged == pub.Geometry.GetAllChunks() {
+		own.state = uploadComplete
+	}
+}
+
+// advancePublication takes the chunks of receivers that have failed to others.
 func (pub *publisher) advancePublication(now time.Duration) {
 	own := pub.publication
 	if own == nil {
 		return
 	}
-	var acknowledged, sent update.ChunkSet
-	receiverCount, doneCount := 0, 0
-	// What only a suspect receiver stores may never reach the holders, and goes to another neighbour if there is one.
-	hasOtherReceiver := slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return p.isOpen && !p.isSuspect })
-	for _, p := range pub.fullPeers {
-		if !p.isSuspect || !hasOtherReceiver {
-			acknowledged |= *pub.getAvailable(p, pub.Self)
-		}
-	}
-	for _, p := range pub.fullPeers {
-		if p.assigned&^own.acknowledgedBefore != 0 && !p.hasFailed {
-			receiverCount, sent = receiverCount+1, sent|p.sentOwn
-			if p.assigned&^acknowledged == 0 {
-				doneCount++
-			}
-		}
-	}
-	isComplete, idleTimeout := acknowledged == pub.Geometry.GetAllChunks(), pub.timing.ChunkTimeout()/2
-	// Each attempt adds load to receivers that may be overloaded, so the timeout doubles until three quarters of the chunks are
-	// acknowledged.
-	attemptTimeout := idleTimeout
-	if 4*own.acknowledgedBefore.Count() < 3*pub.Geometry.ChunkCount {
-		attemptTimeout <<= min(own.attemptCount, maxAttemptDoublings)
-	}
-	if acknowledged&^own.acknowledged != 0 {
+	if pub.readAcknowledgements(now); slices.ContainsFunc(pub.fullPeers, pub.isReceiving) {
 		own.activeAt = now
 	}
-	own.acknowledged = acknowledged
-	// The minimum interval keeps the burst of a traffic shaper from counting as the rate.
-	bitCount := (sent & acknowledged).Count() * pub.Geometry.ChunkBytes * 8
-	own.observedMbit = max(own.observedMbit, float64(bitCount)/float64(max(now-own.releasedAt, idleTimeout).Microseconds()))
-	wasCongested := pub.isUplinkCongested()
-	pub.measureForwarding(now)
-	if pub.measureUpload(now); wasCongested && !pub.isUplinkCongested() {
-		pub.returnDeferredRequests()
-	}
-	if isComplete && !own.wasComplete {
-		for _, p := range pub.fullPeers {
-			p.firstAssigned = p.assigned
-		}
+	if pub.isUploading() {
+		pub.replaceReceivers(now)
 	}
 	// Before the upload is complete, resent chunks may be due to the own uplink and not to their receivers.
-	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {
+	if own.state == uploadComplete {
 		pub.markSlowReceivers()
 	}
-	if 2*doneCount >= max(receiverCount, 1) {
-		own.attemptEnd.Arm(now + max(attemptTimeout, (now-own.attemptAt)/2))
-	}
-	// Chunks that are still queued on a slow uplink are not sent again. That wait is bounded, because silent receivers
-	// lower the measured rate by the time for which the lab waits for them.
-	queuedCount := (sent &^ acknowledged).Count()
-	queueTime := min(getTransferTime(queuedCount*pub.Geometry.ChunkBytes, own.expectedMbit), pub.timing.MaxAcknowledgementGap())
-	queueTime = max(queueTime, pub.getSlowestUploadTime(queuedCount))
-	// The lead of a supported uplink leaves no time for that wait. If a receiver is done, a light node's uplink works, and delivers
-	// the next message of any other receiver within gapTime. See journal/bugs/bug-all-first-receivers-stall.md.
-	if !pub.isFull() && doneCount > 0 && own.expectedMbit >= pub.getSlowestUplinkMbit() {
-		gapTime := pub.getSlowestUploadTime(2 * pub.countParallelChunks(receiverCount-doneCount))
-		queueTime = min(queueTime, max(gapTime, pub.timing.ChunkTimeout()))
-	}
-	isStalled := now >= own.activeAt+attemptTimeout+queueTime
-	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
+	pub.assignFirstCopies()
+	// Further copies wait until the receivers have announced the first ones to the other holders.
+	if pub.isDecided || now >= own.activeAt+pub.timing.ChunkTimeout()/2 && (own.state == uploadComplete || own.attemptCount > 0) {
+		acknowledged := own.acknowledged
+		if pub.isDecided || own.state == uploadComplete {
+			acknowledged = pub.Geometry.GetAllChunks()
+		}
 		for _, p := range pub.fullPeers {
-			p.hasFailed = p.assigned&^acknowledged != 0
-			p.hasEverFailed = p.hasEverFailed || p.hasFailed
+			pub.offerChunks(p, acknowledged)
 		}
-		if pub.Geometry.ChunkCount < smallChunkCount {
-			own.unclaimed = pub.Geometry.GetAllChunks() &^ sent
+	}
+}
+
+// isReceiving reports whether first copies for p are under way, or wait for the send window.
+func (pub *publisher) isReceiving(p *peer) bool {
+	isServed := len(p.flight.sentAt)+len(p.queues[classFirstCopy])+len(p.queues[classOwnCopy]) > 0
+	return isServed && !p.flight.isStalled && p.assigned&(p.claimed|p.sentOwn)&^pub.publication.acknowledged != 0
+}
+
+// replaceReceivers starts a new attempt without the receivers that are stalled. The others that owe chunks fail too if the
+// upload is idle, or if most receivers are done and the rest take much longer.
+func (pub *publisher) replaceReceivers(now time.Duration) {
+	own, doneCount, owingCount := pub.publication, 0, 0
+	for _, p := range pub.fullPeers {
+		if p.assigned&^own.acknowledged != 0 {
+			owingCount++
+		} else if p.assigned != 0 {
+			doneCount++
 		}
-		own.attemptCount++
-		own.attemptAt, own.activeAt, own.acknowledgedBefore = now, now, acknowledged
+	}
+	segmentTime := pub.getSegmentTime()
+	// Another receiver starts a chunk again, so a large one is worth a longer wait.
+	chunkTime := segmentTime * time.Duration(pub.Geometry.SegmentsPerChunk-1)
+	timeout := min(pub.timing.ChunkTimeout()/2<<min(own.attemptCount, 1)+chunkTime, max(pub.timing.StragglerTimeout()/2, pub.timing.ChunkTimeout()))
+	// Receivers that take half of the uplink are not slow, unless they request the same segments again and again.
+	if own.sentCount >= own.expectedCount && own.sentCount < 2*pub.Geometry.SegmentCount {
 		own.attemptEnd.Clear()
 	}
-	pub.assignFirstCopies()
-	pub.offerFurtherCopies(now)
-}
-
-// offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
-func (pub *publisher) offerFurtherCopies(now time.Duration) {
-	own, chunks := pub.publication, pub.publication.acknowledgedBefore
-	if pub.isUplinkCongested() {
-		chunks = 0
+	if delay := max(timeout, (now-own.releasedAt)/2); doneCount >= max(owingCount, 1) && !own.attemptEnd.IsSet() {
+		own.attemptEnd, own.expectedCount = machine.At(now+delay), own.sentCount+1+int(delay/(2*segmentTime))
 	}
-	if pub.isDecided || (now >= own.activeAt+pub.timing.ChunkTimeout()/2 && (own.wasComplete || pub.hasTimeForAllCopies(now))) {
-		chunks = pub.Geometry.GetAllChunks()
-	}
-	// The last eighth goes to all neighbours. Otherwise each faulty receiver of those chunks could cost one more attempt.
-	if unacknowledged := pub.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= pub.Geometry.ChunkCount {
-		chunks |= unacknowledged
-	}
-	own.unclaimed &^= chunks | own.acknowledged
+	isOver := now >= own.activeAt+timeout || own.attemptEnd.IsDue(now)
+	hasFailure := isOver
 	for _, p := range pub.fullPeers {
-		pub.offerChunks(p, chunks|own.unclaimed)
+		if p.assigned&^own.acknowledged != 0 && (isOver || p.flight.isStalled) {
+			if p.assigned&p.claimed&^own.acknowledged != 0 {
+				p.receiverState = max(p.receiverState, receiverUnreliable)
+			}
+			p.assigned, p.failureCount, hasFailure = p.assigned&own.acknowledged, p.failureCount+1, true
+		}
 	}
-}
-
-// hasTimeForAllCopies reports whether the round has closed so early that a full node can send its payload to every full neighbour
-// before the deadline, at observedMbit. A slow uplink has gaps without being stalled. See journal/bugs/bug-stalled-upload-holds-early-round.md.
-func (pub *publisher) hasTimeForAllCopies(now time.Duration) bool {
-	if !pub.isFull() || pub.publication.observedMbit < pub.getSlowestUplinkMbit()/2 {
-		return false
+	if hasFailure {
+		own.attemptCount, own.activeAt = own.attemptCount+1, now
+		own.attemptEnd.Clear()
 	}
-	uploadTime := getTransferTime(len(pub.fullPeers)*pub.Geometry.ChunkCount*pub.Geometry.ChunkBytes, pub.publication.observedMbit)
-	graceEnd, isClosed := pub.Consensus.GetGraceEnd()
-	return isClosed && now+uploadTime < graceEnd-pub.timing.Grace()
 }
 
 func (r *Round) markClosed(now time.Duration) {

@@ -28,8 +28,9 @@ func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
 			t.Fatalf("the offer %#x to node %d overlaps %#x, is too large, or is outside its stripes", offer, peer, all)
 		}
 		all |= offer
-		f.receive(peer, Message{Requests: listSegments(allChunks, lightLab), Announcements: listChunks(offer, lightLab)})
-		if f.collectOutput(); f.sentCounts[peer] != offer.Count() {
+		f.receive(peer, Message{Requests: listSegments(allChunks, lightLab)})
+		f.collectOutput()
+		if f.announce(peer, offer, lightLab); f.sentCounts[peer] != offer.Count() {
 			t.Fatalf("node %d was sent %d chunks, expected %d", peer, f.sentCounts[peer], offer.Count())
 		}
 	}
@@ -48,6 +49,7 @@ func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
 func TestChunksOfASlowReceiverGoToAnother(t *testing.T) {
 	f, peers := newLab(t)
 	undelivered := f.getOffer(peers[0])
+	f.machine.measurements.WindowBytes = stripeCount * f.Geometry.ChunkBytes
 	for _, peer := range peers[1:] {
 		f.announce(peer, f.getOffer(peer), lightLab)
 	}
@@ -81,6 +83,27 @@ func TestNeighborsThatOpenTheRoundAfterTheReleaseGetTheirShare(t *testing.T) {
 	}
 }
 
+func TestWithdrawnOfferIsNotRequested(t *testing.T) {
+	f, peer := newHolder(t)
+	f.announce(peer, primaryChunks, peer)
+	f.receive(peer, Message{Rejections: listChunks(primaryChunks, peer)})
+	f.addHeaders(peer)
+	if f.advance(time.Second); len(f.requests[peer]) > 0 {
+		t.Errorf("the node requests %v, expected nothing", f.requests[peer])
+	}
+}
+
+func TestChunkThatIsOfferedToAllNeighborsIsSentOnce(t *testing.T) {
+	f, peers := newLab(t)
+	f.advance(3 * time.Second)
+	for _, peer := range peers {
+		f.receive(peer, Message{Requests: listSegments(1, f.Self)})
+	}
+	if f.advance(500 * millisecond); len(f.sentCounts) != 1 || f.sentCounts[peers[0]] != 1 {
+		t.Errorf("sentCounts is %v, expected one chunk for node %d", f.sentCounts, peers[0])
+	}
+}
+
 func TestLabWithSilentNeighborsReachesEveryFullNodeAndSaysWhy(t *testing.T) {
 	f, _ := newLab(t)
 	requested := map[genesis.Participant]bool{}
@@ -94,7 +117,7 @@ func TestLabWithSilentNeighborsReachesEveryFullNodeAndSaysWhy(t *testing.T) {
 	if len(requested) != fullNodeCount || !strings.Contains(problem, "only 0 of the update's 16 chunks") {
 		t.Errorf("the lab has tried %d of %d full nodes, and reports %q", len(requested), fullNodeCount, problem)
 	}
-	f.MarkDecided()
+	f.MarkDecided(f.now, buildTable())
 	f.advance(3 * time.Second)
 	neighbors := f.neighbors
 	if f.advance(5 * time.Second); !slices.Equal(f.neighbors, neighbors) {
@@ -168,8 +191,9 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 		t.Errorf("the lead of a small round is %v, expected 2s", lead)
 	}
 	f.runUpload(peers, stripeCount, 480*millisecond)
-	if lead := f.GetPublishLead(); lead < 15*time.Second || lead > 17*time.Second {
-		t.Errorf("the lead after an upload of 7.7 s is %v, expected 15 to 17 s", lead)
+	f.openNextRound()
+	if lead := f.GetPublishLead(); lead < 11*time.Second || lead > 13*time.Second {
+		t.Errorf("the lead after an upload of 7.7 s is %v, expected 11 to 13 s", lead)
 	}
 	// The 11 stripes of depth 2f+1 take 51.6 s.
 	if lead := newMeasuredFixture(t, true, 20).GetPublishLead(); lead < 27*time.Second || lead > 29*time.Second {

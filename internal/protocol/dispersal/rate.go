@@ -24,6 +24,8 @@ type rateMeter struct {
 	// sampleCount counts the completed intervals.
 	segmentCount, sampleCount int
 	peakMbit                  float64
+	// isUnderused says that the last interval had a backlog of offers, and yet under minNominalShare of the capacity.
+	isUnderused bool
 	// recentSegments is the number of received segments, each of which decays with the time constant recentPollCount.
 	recentSegments float64
 }
@@ -42,7 +44,8 @@ func (d *downloads) measureLinkRate(now time.Duration) {
 		meter.intervalStart, meter.segmentCount = machine.At(now), 0
 	case now >= start+d.timing.ProgressTimeout():
 		// One more segment keeps the rate positive.
-		meter.peakMbit = max(meter.peakMbit, float64((meter.segmentCount+1)*d.Geometry.SegmentBytes)*8/float64((now-start).Microseconds()))
+		mbit := float64((meter.segmentCount+1)*d.Geometry.SegmentBytes) * 8 / float64((now - start).Microseconds())
+		meter.peakMbit, meter.isUnderused = max(meter.peakMbit, mbit), d.backlog != priorityNone && mbit < minNominalShare*d.Config.CapacityMbit(d.Self)
 		if meter.sampleCount++; meter.sampleCount >= minSampleCount {
 			d.machine.measuredMbit = meter.peakMbit
 		}

@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -10,79 +11,98 @@ import (
 // A lab avoids a slow receiver for minAvoidedRounds to twice that. The random span keeps labs from trying it again together.
 const minAvoidedRounds = 8
 
+// receiverState is what a lab has concluded about a neighbour in this round. It only rises.
+type receiverState uint8
+
+const (
+	receiverTrusted receiverState = iota
+	// An unreliable receiver has failed after it had requested first copies, and is offered only its own.
+	receiverUnreliable
+	// What only a suspect receiver stores may never reach the holders, and goes to another neighbour if there is one.
+	receiverSuspect
+	// A slow receiver is suspect, and is avoided in later rounds.
+	receiverSlow
+)
+
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
 // Neighbours that are avoided or have failed rank last, and so, after a failed attempt, do those that may be frozen.
 func (pub *publisher) assignFirstCopies() {
 	own := pub.publication
-	unassigned := pub.Geometry.GetAllChunks() &^ own.acknowledged
+	unassigned := pub.entries[pub.Self].stored &^ own.acknowledged
+	var candidates []*peer
 	for _, p := range pub.fullPeers {
-		if !p.hasFailed && !p.isSuspect {
-			unassigned &^= p.assigned
+		if p.isOpen && !p.flight.isStalled && p.receiverState < receiverSuspect {
+			candidates, unassigned = append(candidates, p), unassigned&^p.assigned
 		}
 	}
 	for index := range unassigned.All() {
 		var best *peer
 		var bestCost float64
-		for _, p := range pub.fullPeers {
-			if creator, _ := pub.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isSuspect {
-				rank := max(pub.Layout.GetRank(index/pub.Geometry.ChunksPerPiece, creator)+1, pub.Layout.GetReplicationFactor())
-				// A relay may have declined the first attempt.
-				isAvoided := own.attemptCount == 0 && pub.machine.isAvoided(p.id)
-				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.lastMessageAt < own.releasedAt) {
-					rank += pub.Layout.GetNodeCount()
-				}
-				// A fast holder passes its first copies on sooner, and serves most other holders if it has the chunks first.
-				load := float64(p.assigned.Count()+1) / pub.Config.CapacityMbit(p.id)
-				if cost := float64(rank) + load/(load+1); best == nil || cost < bestCost {
-					best, bestCost = p, cost
-				}
+		for _, p := range candidates {
+			creator, _ := pub.Config.CreatorIndex(p.id)
+			rank := max(pub.Layout.GetRank(index/pub.Geometry.ChunksPerPiece, creator)+1, pub.Layout.GetReplicationFactor())
+			if own.attemptCount == 0 && pub.machine.isAvoided(p.id) || own.attemptCount > 0 && p.lastMessageAt < own.releasedAt {
+				rank += pub.Layout.GetNodeCount()
+			}
+			// A fast holder passes its first copies on sooner, and serves most other holders if it has the chunks first.
+			load := float64(p.assigned.Count()+1) / pub.Config.CapacityMbit(p.id)
+			if cost := float64(rank+p.failureCount*pub.Layout.GetNodeCount()) + load/(load+1); best == nil || cost < bestCost {
+				best, bestCost = p, cost
 			}
 		}
-		if best != nil {
-			best.assigned |= 1 << index
-			best.outbox.FirstCopies |= 1 << index
-			pub.offerChunks(best, 1<<index)
+		if best == nil {
+			return
+		}
+		best.assigned |= 1 << index
+		best.outbox.FirstCopies |= 1 << index
+		// After a failure any holder may claim the chunk. Otherwise each silent neighbour could cost one more attempt.
+		for _, p := range candidates {
+			if own.attemptCount > 0 && p.receiverState == receiverTrusted {
+				pub.offerChunks(p, 1<<index)
+			}
+		}
+	}
+	for _, p := range candidates {
+		if pub.offerChunks(p, p.assigned&^own.acknowledged); own.attemptCount == 0 {
+			p.plannedCount = p.assigned.Count()
 		}
 	}
 }
 
-// reassignUnsentChunks gives a base neighbour that has just opened the round its share. Otherwise the first one to open it
-// keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink (journal/fetch-rule.md).
-func (pub *publisher) reassignUnsentChunks() {
+// reassignUnclaimedChunks gives opened, which has just opened the round, its share. Otherwise the first one to open it
+// keeps all chunks (journal/fetch-rule.md).
+func (pub *publisher) reassignUnclaimedChunks(opened *peer) {
+	isReplacement := pub.isUploading() && pub.publication.attemptCount > 0 && slices.Contains(pub.machine.temporary, opened.id)
+	if !isReplacement && !(pub.isUploading() && slices.Contains(pub.machine.base, opened.id)) {
+		return
+	}
 	for _, p := range pub.fullPeers {
-		if !p.hasFailed {
-			// After a restart or an outage the neighbours open one by one, and each would fetch all that it was ever assigned.
-			pub.withdrawOffers(p, p.assigned)
-			p.assigned &= p.sentOwn
+		// After a restart the neighbours open one by one, and each would relay all that it was ever assigned.
+		if pub.publication.attemptCount == 0 {
+			pub.rejectChunks(p, pub.Self, p.assigned&p.offered&^p.claimed)
 		}
+		p.assigned &= p.claimed
 	}
 	pub.assignFirstCopies()
 }
 
-// claimChunk assigns an unclaimed chunk to receiver, which has requested it, and withdraws the other offers of it.
-func (pub *publisher) claimChunk(receiver *peer, index int) {
-	chunk := pub.publication.unclaimed & (1 << index)
-	if chunk == 0 {
-		return
+// claimChunk reports whether a request of receiver is for a first copy. The chunk is then assigned to receiver, and the other offers of it are
+// withdrawn. So a chunk goes to one neighbour at a time, to however many it is offered.
+func (pub *publisher) claimChunk(now time.Duration, receiver *peer, index int) bool {
+	own, chunk := pub.publication, update.ChunkSet(1)<<index
+	if own == nil || own.state != uploadRunning || receiver.flight.isStalled || receiver.offered&chunk&^own.acknowledged == 0 {
+		return false
 	}
-	for _, p := range pub.fullPeers {
-		// A failed receiver keeps its assignment for markSlowReceivers.
-		if pub.withdrawOffers(p, chunk); !p.hasFailed {
-			p.assigned &^= chunk
+	if own.activeAt = now; receiver.claimed&receiver.assigned&chunk == 0 {
+		for _, p := range pub.fullPeers {
+			if p != receiver {
+				pub.rejectChunks(p, pub.Self, p.offered&chunk)
+				p.assigned, p.claimed = p.assigned&^chunk, p.claimed&^chunk
+			}
 		}
+		receiver.assigned, receiver.claimed = receiver.assigned|chunk, receiver.claimed|chunk
 	}
-	pub.publication.unclaimed &^= chunk
-	receiver.assigned |= chunk
-}
-
-// withdrawOffers rejects in advance those of chunks that p has not requested. Otherwise p would back off after a request for each.
-func (pub *publisher) withdrawOffers(p *peer, chunks update.ChunkSet) {
-	chunks &= p.offered &^ p.sentOwn
-	p.offered &^= chunks
-	p.outbox.Announcements.removeChunks(pub.Self, chunks)
-	if p.outbox.Rejections.Count()+chunks.Count() <= maxPendingChunks {
-		p.outbox.Rejections.Add(pub.Self, chunks)
-	}
+	return true
 }
 
 // markSlowReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
@@ -93,26 +113,32 @@ func (pub *publisher) markSlowReceivers() {
 		sent, resent = sent|p.sentOwn, resent|sent&p.sentOwn
 	}
 	getShare := func(p *peer) float64 {
-		return float64((p.firstAssigned & (resent | sent&^p.sentOwn)).Count()) / float64(p.firstAssigned.Count())
+		return max(1-float64((p.sentOwn&^resent).Count())/float64(max(p.plannedCount, 1)), 0)
 	}
 	var shares []float64
 	for _, p := range pub.fullPeers {
-		if p.firstAssigned != 0 {
+		if p.plannedCount > 0 {
 			shares = append(shares, getShare(p))
 		}
 	}
-	slices.Sort(shares)
+	if slices.Sort(shares); len(shares) == 0 {
+		return
+	}
+	median := shares[(len(shares)-1)/2]
 	for _, p := range pub.fullPeers {
-		// isSlowReceiver is never cleared, because faulty neighbours can raise the median later.
-		p.isSlowReceiver = p.isSlowReceiver || p.firstAssigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
+		switch {
+		case p.plannedCount > 0 && getShare(p) >= max(0.5, 2*median):
+			p.receiverState = receiverSlow
 		// One faulty neighbour can raise all shares, so that case has no effect beyond a further upload in this round.
-		p.isSuspect = p.isSuspect || p.isSlowReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(pub.machine.base, p.id))
+		case median >= 0.5 && (p.plannedCount > 0 || slices.Contains(pub.machine.base, p.id)):
+			p.receiverState = max(p.receiverState, receiverSuspect)
+		}
 	}
 }
 
 func (pub *publisher) avoidSlowReceivers() {
 	for _, p := range pub.fullPeers {
-		if p.isSlowReceiver {
+		if p.receiverState == receiverSlow {
 			pub.machine.avoidedUntil[p.id] = pub.Round + minAvoidedRounds + pub.machine.random.Uint64N(minAvoidedRounds)
 		}
 	}
@@ -126,5 +152,5 @@ func (m *Machine) IsSlowPeer(id genesis.Participant) bool {
 		return false
 	}
 	p := m.round.findPeer(id)
-	return m.isAvoided(id) || (p != nil && (p.isSlowReceiver || p.asHolder.hasFailed))
+	return m.isAvoided(id) || (p != nil && (p.receiverState == receiverSlow || p.asHolder.hasFailed))
 }

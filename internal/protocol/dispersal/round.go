@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -145,6 +146,8 @@ type roundState struct {
 	openedAt time.Duration
 	closedAt machine.Deadline
 	lastStep time.Duration
+	// confirmedAt is when any peer last confirmed a segment.
+	confirmedAt time.Duration
 
 	isDecided bool
 	// flooders is the last argument of SetFlooders.
@@ -163,7 +166,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
 	r.downloads = &downloads{roundState: state, holders: r.holders}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
-	r.uploads.window = sendWindow{roundState: state, advisor: r.advisor, publisher: r.publisher, previousMbit: machine.Take(&m.confirmedMbit)}
+	r.uploads.window = sendWindow{roundState: state, publisher: r.publisher}
 	if r.Stored == nil {
 		r.Stored = map[update.ID]update.ChunkSet{}
 	}
@@ -173,6 +176,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.audits = &auditBatches{roundState: state, holders: r.holders, downloads: r.downloads, deliveries: r.deliveries}
 	r.groupPriorities = make([]priority, memberCount)
 	r.applyLinkRate(machine.Take(&m.measuredMbit))
+	m.measurements.WindowBytes = cmp.Or(m.measurements.WindowBytes, r.getInitialWindowBytes())
 	r.advisor.transferLead = r.advisor.computeTransferLead()
 	if r.isFull() {
 		r.holders.initializeHolders()
@@ -269,6 +273,10 @@ func (r *Round) HandleDamage(now time.Duration, chunk update.ChunkID) {
 		clear(states)
 		e.stored, e.pending = e.stored&^(1<<chunk.Index), e.pending&^(1<<chunk.Index)
 		e.submitted &= e.audited
+		// The peers will not confirm the segments that could not be read.
+		for _, p := range r.fullPeers {
+			p.flight = flight{}
+		}
 		// Neighbours do not announce a chunk that they know this node to have.
 		r.downloads.needsHello = r.isFull()
 		r.scheduleStep(now)
@@ -310,7 +318,7 @@ func (r *Round) runTimers(now time.Duration) {
 		r.holders.reportCompleteStripes()
 	}
 	r.lastStep = now
-	if r.uploads.sendDeferredChunks(now) {
+	if r.uploads.sendSegments(now) {
 		r.scheduleStep(now)
 	}
 	r.sendMessages()
@@ -318,7 +326,7 @@ func (r *Round) runTimers(now time.Duration) {
 
 func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
-		r.holders.updateHolderTimeout()
+		r.holders.updateHolderTimeout(now)
 		r.markFlooders()
 		r.downloads.expireRequests(now)
 		r.downloads.measureLinkRate(now)
@@ -333,6 +341,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 		}
 		r.deliveries.checkDeliveries(now)
 	}
+	r.uploads.window.updateStalls(now)
 	r.publisher.advancePublication(now)
 	r.rotateNeighbors(now)
 	isPublishing := r.publisher.isUploading() || (r.publisher.publication != nil && now < r.publisher.publication.activeAt+r.timing.ChunkTimeout())

@@ -1,7 +1,6 @@
 package dispersal
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -112,29 +111,6 @@ func TestLabAvoidsAReceiverWhoseFirstCopiesItHadToSendAgain(t *testing.T) {
 	}
 }
 
-func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
-	f, peer := newHolder(t)
-	f.addHeaders(lightLab)
-	f.storeChunks(primaryChunks, lightLab)
-	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
-	f.receive(peer, Message{Requests: listSegments(allChunks, f.Self)})
-	f.advance(2 * time.Second)
-	f.receive(peer, Message{Requests: listSegments(primaryChunks, lightLab)})
-	if f.advance(500 * millisecond); f.sentCounts[peer] != stripeCount {
-		t.Fatalf("%d chunks are sent while the own %d are unacknowledged", f.sentCounts[peer], stripeCount)
-	}
-	f.announce(peer, allChunks, f.Self)
-	f.advance(500 * millisecond)
-	last := f.messages[peer][len(f.messages[peer])-1]
-	if f.sentCounts[peer] != stripeCount || last.Rejections.Count() != primaryChunks.Count() || !slices.Equal(last.Announcements, last.Rejections) {
-		t.Fatalf("after the acknowledgement the message is %+v, expected the requests rejected and announced again", last)
-	}
-	f.receive(peer, Message{Requests: listSegments(primaryChunks, lightLab)})
-	if f.collectOutput(); f.sentCounts[peer] != stripeCount+primaryChunks.Count() {
-		t.Errorf("%d chunks are sent, expected %d", f.sentCounts[peer], stripeCount+primaryChunks.Count())
-	}
-}
-
 func TestOverQuotaPeerThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
 	// The link carries 51 chunks per second, of which 5% are 2.6 and 2/16 are 6.4.
 	f := newFixture(t, true, 100)
@@ -145,6 +121,8 @@ func TestOverQuotaPeerThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
 	f.advance(100*millisecond, slow)
 	f.announce(fast, primaryChunks, labs...)
 	f.advance(2*time.Second, fast)
+	clear(f.findPeer(fast).available)
+	clear(f.findPeer(slow).available)
 	f.receive(slow, Message{Requests: listSegments(primaryChunks, labs...)})
 	for _, lab := range labs[:30] {
 		f.receive(fast, Message{Requests: listSegments(0xf800, lab)})

@@ -1,84 +1,132 @@
 package dispersal
 
 import (
-	"slices"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// maxSendRecords bounds the work of sendWindow.measureSends.
-const maxSendRecords = 256
+const (
+	// The load may reach uploadFactor times the window, so that the window also grows on a slow path. While no own upload needs the
+	// uplink, it may reach forwardingFactor times.
+	uploadFactor, forwardingFactor = 2, 8
+	// A sample lasts at least minSampleShare of timing.WindowDelay, so that the burst of a traffic shaper does not count as the rate.
+	// Its older half is forgotten once it has maxSampleCount segments and lasts twice that delay.
+	minSampleShare, maxSampleCount = 0.25, 32
+	// A late confirmation lowers the window by windowDecay towards the sample.
+	windowDecay = 7.0 / 8
+	// When an upload has no confirmation at all, the window shrinks to restartBatchCount batches.
+	restartBatchCount = 4
+	// After lossTimeoutFactor times the stall timeout, unconfirmed segments count as lost.
+	lossTimeoutFactor = 8
+)
 
-// sendWindow bounds the unconfirmed chunks of a full node whose uplink may be slower than the slowest supported one. A sent chunk
-// cannot be withdrawn, and the own payload would wait behind it (journal/bugs/bug-forwarding-delays-own-upload.md). The own first copies
-// count towards the window, but never wait for it.
+// sendWindow bounds the unconfirmed segments over all peers by what the uplink delivers in timing.WindowDelay. A sent segment cannot be
+// withdrawn, and many that share a slow uplink would all arrive late (journal/upload-window.md).
 type sendWindow struct {
 	*roundState
-	advisor   *advisor
 	publisher *publisher
-
-	// records holds the latest sends, the oldest first.
-	records []sendRecord
-	// unconfirmedCount is the number of chunks that are probably queued on the uplink.
-	unconfirmedCount int
-	// previousMbit is the Machine.confirmedMbit of the previous round.
-	previousMbit float64
+	// confirmationGap is the time for which the last confirmation was awaited.
+	confirmationGap time.Duration
+	// sampleCount segments were confirmed since sampleStart, when none was in flight.
+	sampleStart time.Duration
+	sampleCount int
 }
 
-// sendRecord is one Send of chunkCount chunks, which follow offset earlier ones on link.
-type sendRecord struct {
-	link               *link
-	sentAt             time.Duration
-	offset, chunkCount int
+// flight is what a link has sent and its peer has not confirmed.
+type flight struct {
+	// sentAt has one element per segment, the oldest first.
+	sentAt []time.Duration
+	// progressAt is when the oldest segment was sent, or the last confirmation if that is later.
+	progressAt time.Duration
+	// isStalled says that the peer has confirmed nothing for the stall timeout. It is sent nothing more until it does.
+	isStalled bool
 }
 
-func (l *link) countUnconfirmedChunks() int { return l.linkSentCount - l.linkConfirmedCount }
+// getInitialWindowBytes returns the window of the slowest supported uplink, or one segment.
+func (r *roundState) getInitialWindowBytes() int {
+	return max(int(r.getSlowestUplinkMbit()*1e6/8*timing.WindowDelay.Seconds()), r.Geometry.SegmentBytes)
+}
 
-func (w *sendWindow) recordSend(now time.Duration, p *peer, chunkCount int) {
-	if !p.confirmsChunks {
+// getSegmentTime returns the time that one segment takes on the uplink.
+func (r *roundState) getSegmentTime() time.Duration {
+	return timing.WindowDelay*time.Duration(r.Geometry.SegmentBytes)/time.Duration(r.machine.measurements.WindowBytes+1) + 1
+}
+
+// updateStalls finds the stalled peers. Their segments wait for the receiver and not for the uplink, and leave the window.
+func (w *sendWindow) updateStalls(now time.Duration) {
+	// Segments on different connections arrive together, also those of stalled peers if the uplink is the cause.
+	timeout, stalledCount := w.timing.ChunkTimeout()/2, 0
+	for _, p := range w.fullPeers {
+		timeout += w.getSegmentTime() * time.Duration(min(len(p.flight.sentAt), 1))
+	}
+	timeout = max(timeout, w.timing.ChunkTimeout())
+	isSilent := now >= w.confirmedAt+timeout
+	if !isSilent {
+		// A peer that waits about as long as the others shares a slow uplink with them.
+		timeout = max(timeout, 2*w.confirmationGap)
+	}
+	for _, p := range w.fullPeers {
+		if now >= p.flight.progressAt+lossTimeoutFactor*timeout {
+			p.flight = flight{}
+		} else if !p.flight.isStalled && len(p.flight.sentAt) > 0 && now >= p.flight.progressAt+timeout {
+			p.flight.isStalled, stalledCount = true, stalledCount+1
+		}
+	}
+	// The cause may as well be an uplink that has become slow, which further receivers must not take from these.
+	if isSilent && w.publisher.isUploading() && stalledCount > 0 {
+		w.machine.measurements.WindowBytes = min(w.machine.measurements.WindowBytes, restartBatchCount*w.getBatchCount()*w.Geometry.SegmentBytes)
+	}
+}
+
+// getLoad returns the number of segments that leave until a further one for p has left. Connections share the uplink equally,
+// so a peer that holds much of the window delays the others no more than any other peer.
+func (w *sendWindow) getLoad(p *peer) int {
+	load := 1
+	for _, other := range w.fullPeers {
+		if !other.flight.isStalled {
+			load += min(len(other.flight.sentAt), len(p.flight.sentAt)+1)
+		}
+	}
+	return load
+}
+
+// hasRoom reports whether a further batch may be sent to p.
+func (w *sendWindow) hasRoom(p *peer) bool {
+	factor := forwardingFactor
+	if w.publisher.isUploading() {
+		factor = uploadFactor
+	}
+	return w.getLoad(p) <= max(factor*w.machine.measurements.WindowBytes/w.Geometry.SegmentBytes, 1)
+}
+
+func (w *sendWindow) recordSegments(now time.Duration, p *peer, count int) {
+	if w.getLoad(p) == 1 {
+		w.sampleStart, w.sampleCount = now, 0
+	}
+	if len(p.flight.sentAt) == 0 {
+		p.flight.progressAt = now
+	}
+	for range count {
+		p.flight.sentAt = append(p.flight.sentAt, now)
+	}
+}
+
+// confirmSegments takes a Message.ReceivedCount. The sample is a lower bound of the uplink's rate, and equals it once segments queue.
+func (w *sendWindow) confirmSegments(now time.Duration, p *peer, receivedCount uint64) {
+	count, delay := int(min(receivedCount, uint64(len(p.flight.sentAt)))), timing.WindowDelay+w.timing.ProcessingDelay
+	if count == 0 {
 		return
 	}
-	w.records = append(w.records[max(len(w.records)+1-maxSendRecords, 0):], sendRecord{p.link, now, p.linkSentCount, chunkCount})
-	p.linkSentCount += chunkCount
-	w.unconfirmedCount += chunkCount
-}
-
-// measureSends updates unconfirmedCount and Machine.confirmedMbit. A rate counts the chunks that were both sent and confirmed
-// in an interval, so it is a lower bound even if parallel chunks are confirmed together.
-func (w *sendWindow) measureSends(now time.Duration) {
-	minInterval := w.timing.ChunkTimeout() / 2
-	confirmedCount, lastConfirmedSentAt := 0, time.Duration(0)
-	w.unconfirmedCount = 0
-	for _, record := range slices.Backward(w.records) {
-		count := min(max(record.link.linkConfirmedCount-record.offset, 0), record.chunkCount)
-		if confirmedCount += count; count > 0 {
-			lastConfirmedSentAt = max(lastConfirmedSentAt, record.sentAt)
-			// minInterval keeps the burst of a traffic shaper from counting as the rate.
-			mbit := float64(confirmedCount*w.Geometry.SegmentBytes*8) / float64(max(now-record.sentAt, minInterval).Microseconds())
-			w.machine.confirmedMbit = max(w.machine.confirmedMbit, mbit)
-		}
-		// If a much later chunk is confirmed, this one waits for its receiver and not for the uplink. A very old one may have been unreadable.
-		if record.sentAt+minInterval > lastConfirmedSentAt && now < record.sentAt+2*w.timing.MaxAcknowledgementGap() {
-			w.unconfirmedCount += record.chunkCount - count
-		}
+	if now-p.flight.sentAt[0] > uploadFactor*delay {
+		w.machine.measurements.WindowBytes = int(windowDecay*float64(w.machine.measurements.WindowBytes)) + 1
 	}
-}
-
-// isFullFor reports whether the window applies to p, and its chunks and addedCount more take a ProgressTimeout at the highest known rate.
-func (w *sendWindow) isFullFor(p *peer, addedCount int) bool {
-	if !p.confirmsChunks || w.Config.Weight(w.Self) == 0 || w.isCPUSaturated() {
-		return false
+	w.sampleCount += count
+	share := max(float64(now-w.sampleStart)/float64(delay), minSampleShare)
+	w.machine.measurements.WindowBytes = max(w.machine.measurements.WindowBytes, int(float64(w.sampleCount*w.Geometry.SegmentBytes)/share))
+	if share > 2 && w.sampleCount >= maxSampleCount {
+		w.sampleStart, w.sampleCount = (w.sampleStart+now)/2, w.sampleCount/2
 	}
-	mbit := max(w.advisor.getExpectedUplinkMbit(w.machine.measurements), w.previousMbit, w.machine.confirmedMbit)
-	return mbit < w.getSlowestUplinkMbit() && getTransferTime((w.unconfirmedCount+addedCount)*w.Geometry.SegmentBytes, mbit) >= w.timing.ProgressTimeout()
-}
-
-// admitsSend reports whether a further chunk may be sent to p. A full window admits one send per half ChunkTimeout to a peer
-// that has confirmed every chunk, because frozen or faulty receivers could otherwise keep it full. While own chunks are
-// unacknowledged, the next attempt of the upload has that function.
-func (w *sendWindow) admitsSend(now time.Duration, p *peer) bool {
-	if !w.isFullFor(p, 0) {
-		return true
-	}
-	isUploadBusy := w.publisher.isUploading() && w.publisher.publication.meter.busySince.IsSet() && !w.publisher.publication.wasComplete
-	return !isUploadBusy && p.countUnconfirmedChunks() == 0 && now >= w.records[len(w.records)-1].sentAt+w.timing.ChunkTimeout()/2
+	w.confirmedAt, w.confirmationGap = now, now-p.flight.progressAt
+	p.flight = flight{sentAt: p.flight.sentAt[count:], progressAt: now}
 }

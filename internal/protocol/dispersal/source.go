@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxPendingChunks bounds the segments requested from one peer.
-	maxPendingChunks = 4096
+	// maxPendingSegments bounds the segments requested from one peer.
+	maxPendingSegments = 4096
 	// A batch of small segments, whose cost is the number of messages, has up to maxBatchBytes and takes up to maxBatchTime
 	// at the link rate. So the least window scales with the links, as the segments do.
 	maxBatchBytes, maxBatchTime = 16 << 10, 2 * time.Millisecond
@@ -70,7 +70,7 @@ func (d *downloads) newRequestPool(queueTime time.Duration) *requestPool {
 	}
 	// With few labs, doubling a small window would take most of the transfer.
 	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, d.linkMbit), 1))/(2*max(d.labCount, 1)), 2)
-	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*d.Geometry.SegmentBytes)
+	maxWindowBytes := max(2*windowBytes, maxPendingSegments/2*d.Geometry.SegmentBytes)
 	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[segmentKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: min(initialCount*windowBytes, maxWindowBytes), MaxWindowBytes: maxWindowBytes,
 		QueueDelay: d.timing.ChunkQueueDelay, MinTimeout: d.timing.ChunkTimeout(), ToleratesCommonDelay: true,
@@ -170,25 +170,32 @@ func (r *Round) storeSegment(now time.Duration, key segmentKey) {
 	}
 }
 
-// receiveRejection ends the requests to p for a chunk. A lab also withdraws an offer that way.
+// receiveRejection ends the requests to p for a chunk. A lab withdraws an offer that way, which is no failure.
 func (d *downloads) receiveRejection(now time.Duration, p *peer, participant genesis.Participant, chunk int) {
 	for _, key := range p.getSource(participant).requests.ListKeys(p.id) {
-		if key.participant == participant && d.Geometry.GetChunkIndex(key.index) == chunk {
+		if key.participant != participant || d.Geometry.GetChunkIndex(key.index) != chunk {
+			continue
+		}
+		if participant == p.id {
+			d.cancelRequest(p, key)
+		} else {
 			d.failRequest(now, p, key)
 		}
 	}
-	if participant == p.id {
-		*d.getAvailable(p, participant) &^= 1 << chunk
-	}
+	*d.getAvailable(p, participant) &^= 1 << chunk
+}
+
+func (d *downloads) cancelRequest(p *peer, key segmentKey) {
+	p.getSource(key.participant).requests.Cancel(p.id, key)
+	d.releaseRequest(key)
 }
 
 // failRequest handles a rejection, or a segment of another payload of the same participant.
 func (d *downloads) failRequest(now time.Duration, p *peer, key segmentKey) {
 	// An honest holder may have the other payload of an equivocator, and nothing more of it is requested.
-	if s := p.getSource(key.participant); d.entries[key.participant].state == stateExcluded {
-		s.requests.Cancel(p.id, key)
-		d.releaseRequest(key)
-	} else if s.requests.Fail(now, p.id, key) {
+	if d.entries[key.participant].state == stateExcluded {
+		d.cancelRequest(p, key)
+	} else if p.getSource(key.participant).requests.Fail(now, p.id, key) {
 		*d.getAvailable(p, key.participant) &^= 1 << d.Geometry.GetChunkIndex(key.index)
 		d.recordFailure(p, key)
 	}

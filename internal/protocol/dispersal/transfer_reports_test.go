@@ -29,7 +29,7 @@ func TestAdoptedTransferTimeIsNotRelayed(t *testing.T) {
 func TestTransferTimeNeedsThreeReportsWithThreeBaseNeighbors(t *testing.T) {
 	f := newMeasuredFixture(t, false, 1000)
 	f.machine.base = f.machine.base[:3]
-	f.machine.SetMeasurements(Measurements{UplinkMbit: 1000, TransferTime: time.Minute})
+	f.machine.SetMeasurements(Measurements{Leads: [8]time.Duration{2 * time.Second}, TransferTime: time.Minute})
 	for index, report := range []struct {
 		milliseconds uint64
 		expected     time.Duration

@@ -38,7 +38,7 @@ func TestShortUploadDoesNotShowASlowUplink(t *testing.T) {
 		f := newFixture(t, true, 1000, func(file *genesis.File) { file.Model.Tensors[0].Shape = []int{100_000} })
 		f.connect(f.getPeerAt(0))
 		f.fullPeers[0].deliveredCount = labCount
-		f.machine.SetMeasurements(Measurements{UplinkMbit: float64(8*f.Geometry.ChunkCount*f.Geometry.ChunkBytes) / float64(uploadTime.Microseconds())})
+		f.machine.uploadTime = uploadTime
 		if f.HasSlowUplink() != expected {
 			t.Errorf("HasSlowUplink is %v after an upload of %v", !expected, uploadTime)
 		}

@@ -282,4 +282,6 @@ func (t loggedTransfer) AddRefusal(_ time.Duration, participant genesis.Particip
 }
 
 func (t loggedTransfer) HandleClosingProof() { t.f.addLine("transfer.HandleClosingProof") }
-func (t loggedTransfer) MarkDecided()        { t.f.addLine("transfer.MarkDecided") }
+func (t loggedTransfer) MarkDecided(time.Duration, certificate.Table) {
+	t.f.addLine("transfer.MarkDecided")
+}

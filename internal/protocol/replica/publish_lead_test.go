@@ -10,7 +10,7 @@ import (
 )
 
 func TestPublishLeadDoesNotWaitForTheRegistration(t *testing.T) {
-	for _, measurements := range []dispersal.Measurements{{}, {UplinkMbit: 20, TransferTime: time.Minute}} {
+	for _, measurements := range []dispersal.Measurements{{}, {Leads: [8]time.Duration{time.Second}, TransferTime: time.Minute}} {
 		f := newConnectedFixture(t)
 		f.dispersal.SetMeasurements(measurements)
 		f.dispersalOutput.Measurements = measurements.Encode()

@@ -171,7 +171,7 @@ func (r *Replica) enterState(state roundState) {
 func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.enterState(stateDecided)
 	r.observeClosing(roundclock.Estimated)
-	r.updateTransfer(transfer.MarkDecided)
+	r.updateTransfer(func(transfer transfer) { transfer.MarkDecided(r.now, decision.Table) })
 	r.updateBlobAdmission()
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
 	if round := r.round; round.consensus != nil && round.consensus.GetDecision() == nil {

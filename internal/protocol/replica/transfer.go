@@ -37,7 +37,7 @@ type transfer interface {
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
 	Resume(now time.Duration, key dispersal.Key)
-	MarkDecided()
+	MarkDecided(now time.Duration, table certificate.Table)
 	AddHeaders(now time.Duration, headers []certificate.Header)
 	AddKey(now time.Duration, key dispersal.Key)
 	HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet)

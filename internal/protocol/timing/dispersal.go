@@ -9,6 +9,9 @@ import (
 // MaxBlobRefusal is the time from a decision for which a full node with a slow uplink serves no blob to light nodes.
 const MaxBlobRefusal = 5 * time.Second
 
+// WindowDelay is the time in which a node's uplink delivers one send window. It is a third of the default straggler timeout.
+const WindowDelay = time.Second
+
 // MaxLossDelay is the time for which the retransmission of a packet holds up the chunks behind it: 600 ms.
 func (p *Parameters) MaxLossDelay() time.Duration { return 2 * p.MaxRoundTrip }
 
@@ -41,9 +44,6 @@ func (s Schedule) ProgressTimeout() time.Duration {
 	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination()) + s.ProcessingDelay
 }
 
-// DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
-func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
-
 // StragglerTimeout is the time without a key or progress after which an update has stalled: 3 s. It is the setting
 // straggler_timeout, or the time that keys and substitutes need in a very large network.
 func (s Schedule) StragglerTimeout() time.Duration {
@@ -59,9 +59,6 @@ func (s Schedule) MaxHoldTime() time.Duration { return max(s.Grace()/4, 2*s.Fall
 
 // MaxSubstitutionTime is the longest download that substitutes may leave until after the closing: 36 s.
 func (s Schedule) MaxSubstitutionTime() time.Duration { return s.Grace() * 4 / 5 }
-
-// MaxAcknowledgementGap bounds the time for which a slow uplink explains that no receiver acknowledges a chunk: 12 s.
-func (s Schedule) MaxAcknowledgementGap() time.Duration { return 2 * s.DeliveryTimeout() }
 
 // ApprovalLead is the time before the end of the grace period at which approvals stop waiting for incomplete updates: 3.85 s.
 func (s Schedule) ApprovalLead() time.Duration { return s.Feedback() + s.Scale(2*time.Second) }

@@ -86,11 +86,6 @@ func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []b
 			t.greedyOutput.Send(peer, machine.ChannelPayloadControl, encoded)
 		}
 	}
-	// The wrapped machine would take its delayed chunks for a slow uplink, and reject the requests that an attack holds.
-	if err == nil && message.ConfirmsChunks && (message.IsHello || message.IsReply) {
-		message.ConfirmsChunks = false
-		data = message.Encode()
-	}
 	return t.Protocol.Receive(now, peer, data)
 }
 
@@ -116,6 +111,9 @@ func (t *Transfer) Ready() dispersal.Ready {
 		for _, segment := range send.Segments {
 			t.delaySegment(send.Peer, segment)
 		}
+		// The wrapped machine would take the delayed segments for a slow uplink, and send fewer than the attack schedules.
+		confirmation := dispersal.Message{Round: t.options.Round, ReceivedCount: uint64(len(send.Segments))}
+		_ = t.Protocol.Receive(t.now, send.Peer, confirmation.Encode()) // It is valid.
 	}
 	for ; len(t.delayed) > 0 && t.delayed[0].at <= t.now; t.delayed = t.delayed[1:] {
 		ready.Sends = append(ready.Sends, t.delayed[0].Send)
