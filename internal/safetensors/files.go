@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
@@ -146,7 +147,7 @@ func explainUntrained(decoder *tensorDecoder, name string, tensor fileTensor) st
 		return "has dtype " + tensor.DType
 	case isInfiniteScalar(decoder, name, tensor):
 		return "is an infinite scalar"
-	case isAdditiveMask(decoder, name, tensor):
+	case isCausalMask(name, tensor) || isAdditiveMask(decoder, name, tensor):
 		return "is an attention mask"
 	}
 	return ""
@@ -159,6 +160,13 @@ func isInfiniteScalar(decoder *tensorDecoder, name string, tensor fileTensor) bo
 		isInfinite = math.IsInf(float64(values[0]), 0)
 		return nil
 	}) == nil && isInfinite
+}
+
+// isCausalMask recognizes the triangular matrix of ones that the checkpoints of GPT-2 and its successors store.
+func isCausalMask(name string, tensor fileTensor) bool {
+	shape := tensor.Shape
+	isSquare := len(shape) == 4 && shape[0] == 1 && shape[1] == 1 && shape[2] == shape[3]
+	return isSquare && (strings.HasSuffix(name, ".attn.bias") || strings.HasSuffix(name, ".attention.bias"))
 }
 
 // maxMaskValue is above the values that masks use for minus infinity, such as -1e9.

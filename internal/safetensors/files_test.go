@@ -24,8 +24,9 @@ func writeShards(t *testing.T) {
 		firstShard: first,
 		secondShard: buildFile(`{"c":{"dtype":"F32","shape":[1],"data_offsets":[0,4]},`+
 			`"empty":{"dtype":"F32","shape":[0,3],"data_offsets":[4,4]},`+
-			`"count":{"dtype":"I32","shape":[],"data_offsets":[4,8]},"mask":{"dtype":"F32","shape":[2],"data_offsets":[8,16]}}`,
-			[]float32{4, 0, 0, float32(math.Inf(-1))}),
+			`"count":{"dtype":"I32","shape":[],"data_offsets":[4,8]},"mask":{"dtype":"F32","shape":[2],"data_offsets":[8,16]},`+
+			`"h.0.attn.bias":{"dtype":"F32","shape":[1,1,2,2],"data_offsets":[16,32]}}`,
+			[]float32{4, 0, 0, float32(math.Inf(-1)), 1, 0, 1, 1}),
 		"model.safetensors.index.json": fmt.Appendf(nil, `{"weight_map":{"a":%q,"c":%q}}`, firstShard, secondShard),
 		"absent.index.json":            fmt.Appendf(nil, `{"weight_map":{"a":%q,"d":%q}}`, firstShard, secondShard),
 		"outside.index.json":           []byte(`{"weight_map":{"a":"../other.safetensors"}}`),
@@ -45,7 +46,7 @@ func TestFilesUseEveryShardAndListUntrainedTensors(t *testing.T) {
 		if _, weights, err := Read(files.NewReader(), nil); err != nil || !slices.Equal(weights, []float32{1, 2, 3, 4}) {
 			t.Errorf("%q: weights are %v (error %v)", paths, weights, err)
 		}
-		const expected = "[{count has dtype I32} {empty has no elements} {mask is an attention mask}]"
+		const expected = "[{count has dtype I32} {empty has no elements} {h.0.attn.bias is an attention mask} {mask is an attention mask}]"
 		if actual := fmt.Sprint(files.Untrained); actual != expected {
 			t.Errorf("%q: untrained tensors are %s, expected %s", paths, actual, expected)
 		}
