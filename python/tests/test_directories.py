@@ -525,6 +525,7 @@ def test_adapter_directory_is_bound_to_injected_adapter(tmp_path: Path, options:
     saved.save_pretrained(tmp_path, save_embedding_layers=False)
     loaded = peft.inject_adapter_in_model(config, base)  # As add_adapter of Transformers does.
     jinhollow.load_model(loaded, tmp_path / "adapter_model.safetensors")
+    jinhollow.load_model(loaded.requires_grad_(False), tmp_path / "adapter_model.safetensors")  # As for inference.
     assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
 
 

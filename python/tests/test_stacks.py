@@ -27,7 +27,7 @@ def run_script(stack: str, arguments: list[str]) -> torch.Tensor:
     return flatten_weights(runpy.run_path(str(SCRIPT_DIRECTORY / f"with_{stack}.py"))["model"])
 
 
-@pytest.mark.parametrize("stack", STACKS)
+@pytest.mark.parametrize("stack", [*STACKS, "deepspeed"])
 def test_stack_needs_at_most_five_lines(stack: str) -> None:
     lines = (SCRIPT_DIRECTORY / f"with_{stack}.py").read_text().splitlines()
     plain_lines = [line for line in lines if not line.endswith("# Jinhollow")]

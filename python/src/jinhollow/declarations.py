@@ -107,7 +107,7 @@ def compile_patterns(patterns: Collection[str]) -> re.Pattern[str]:
 
 
 def find_local_keys(model: nn.Module, patterns: re.Pattern[str]) -> set[str]:
-    """Return the names in find_unique_references of the tensors that `patterns` or their own class declare as local."""
+    """Return the names in find_unique_references of the tensors that `patterns` match."""
     tensors = [*model.named_parameters(remove_duplicate=False), *model.named_buffers(remove_duplicate=False)]
     tensors += [(name, reference.tensor) for name, reference in list_references(model)]
     local_ids = {id(tensor) for name, tensor in tensors if patterns.match(name)}

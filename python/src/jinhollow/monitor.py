@@ -34,7 +34,7 @@ class Checksums:
         self._values: dict[str, float] = {}
         groups: dict[tuple[torch.device, torch.dtype], Tensors] = {}
         for key, tensor in tensors.items():
-            if is_plain(shard := get_local_shard(tensor)):
+            if is_plain(shard := _get_values(tensor)):
                 device = self.devices[key] = (devices or {}).get(key, shard.device)
                 if device.type == "cpu" or not supports_arithmetic(shard):
                     self._values[key] = _compute_host_checksum(shard.detach().cpu())
@@ -65,6 +65,17 @@ class Checksums:
     def compare_tensors(self, tensors: Tensors) -> str | None:
         """Return the key of a tensor that has changed since this object was created."""
         return self.find_changed_key(Checksums(tensors, self.devices))
+
+
+def _get_values(tensor: torch.Tensor) -> torch.Tensor:
+    """Return this rank's part of `tensor`, without a subclass around floating-point values, as for float8 training."""
+    shard: Any = get_local_shard(tensor)
+    if type(shard) not in (torch.Tensor, torch.nn.Parameter):
+        values = (
+            getattr(shard, shard.__tensor_flatten__()[0][0]) if hasattr(shard, "__tensor_flatten__") else shard.data
+        )
+        shard = values if values.is_floating_point() else shard
+    return shard  # type: ignore[no-any-return]
 
 
 @torch.no_grad()
@@ -120,7 +131,7 @@ class WeightMonitor:
 
     def read_sample(self) -> Tensors:
         """Return the first values of each parameter, in host memory."""
-        shards = {key: get_local_shard(tensor).detach() for key, tensor in self._parameters.items()}
+        shards = {key: _get_values(tensor).detach() for key, tensor in self._parameters.items()}
         return {
             key: shard.flatten()[:_SAMPLE_ELEMENTS].to("cpu", torch.float32, copy=True)
             for key, shard in shards.items()

@@ -98,7 +98,8 @@ def _find_trained_model(model: nn.Module) -> tuple[Any, Any]:
     def count_trainable(module: nn.Module) -> int:
         return sum(parameter.requires_grad for parameter in module.parameters())
 
-    holders = (module for module in model.modules() if getattr(module, "peft_config", None) and count_trainable(module))
+    holders = [module for module in model.modules() if getattr(module, "peft_config", None)]
+    holders = list(filter(count_trainable, holders)) if count_trainable(model) else holders
     holder: Any = max(holders, key=count_trainable, default=None)
     pretrained_class = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
     candidates = (
