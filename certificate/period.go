@@ -20,7 +20,7 @@ const (
 type PeriodState struct {
 	// Exponent is the number of times that round_period is doubled.
 	Exponent uint8 `json:"exponent"`
-	// Cooldown is PeriodCooldownRounds after an overloaded round. Each other round decrements it, modulo that number.
+	// Cooldown is PeriodCooldownRounds after an overloaded round, or one that doubles the period. Each other round decrements it, modulo that number.
 	Cooldown uint8 `json:"cooldown"`
 }
 
@@ -61,12 +61,15 @@ func (t Table) SumWeight(config *genesis.Config, kind Kind) (weight int) {
 
 // computeNextPeriodState returns the state after the round that table decides. nextConfig governs the round after it.
 func (c RoundContext) computeNextPeriodState(table Table, nextConfig *genesis.Config) PeriodState {
-	switch state, isOverloaded := c.PeriodState, table.IsOverloaded(c.Config); {
+	state := c.PeriodState
+	// After an overloaded round the labs may still be downloading its model, so they are missing and not rejected.
+	isBelowHalf := c.Config.AcceptsUpdates() && 2*table.SumWeight(c.Config, Accept) < c.Config.TotalWeight()
+	switch {
 	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
 		return PeriodState{}
-	case isOverloaded && state.Cooldown == PeriodCooldownRounds:
+	case isBelowHalf && state.Cooldown == PeriodCooldownRounds:
 		return PeriodState{min(state.Exponent+1, MaxPeriodExponent), PeriodCooldownRounds}
-	case isOverloaded:
+	case table.IsOverloaded(c.Config):
 		return PeriodState{state.Exponent, PeriodCooldownRounds}
 	case state.Exponent == 0:
 		return PeriodState{}

@@ -40,6 +40,8 @@ func TestPeriodFollowsTheTables(t *testing.T) {
 		"it halves after each cooldown":               {overload(3, 8), acceptAll(63, 8), acceptAll(1, 4), acceptAll(63, 4), acceptAll(1, 2), acceptAll(200, 2)},
 		"an overloaded round restarts the cooldown":   {overload(2, 4), acceptAll(60, 4), overload(1, 4), acceptAll(63, 4), acceptAll(1, 2)},
 		"one overloaded round after a halving":        {overload(3, 8), acceptAll(64, 4), overload(1, 4), overload(1, 8)},
+		"labs that are missing after an overload":     {overload(1, 2), {1, 0, 4, "", 4}, {1, 14, 0, "", 8}, acceptAll(1, 8), {5, 0, 0, "", 8}},
+		"a pause after an overload":                   {{1, 14, 10, "[settings]\nstate = \"paused\"\n", 2}, {5, 0, 0, "", 2}},
 		"rounds that move the model":                  {{5, 15, 15, "", 2}},
 		"too few labs publish for any period":         {{5, 4, 10, "", 2}},
 		"a vote on round_period resets it":            {overload(3, 8), {1, 14, 10, "[settings]\nround_period = \"5m\"\n", 5}, overload(1, 5)},

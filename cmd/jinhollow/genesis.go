@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
@@ -203,6 +204,9 @@ func printGenesis(output outputFlags, config *genesis.Config) error {
 	fmt.Fprintln(&text, needs)
 	if needs.minPeriod > 2*config.Settings.Period() { // The transfer is too long even if no node fails.
 		fmt.Fprintf(os.Stderr, "warning: round_period is %s, and updates may be late below %s\n", config.Settings.RoundPeriod, needs.minPeriod)
+	}
+	if needs.aggregateTime > timing.FinalityBound {
+		fmt.Fprintf(os.Stderr, "warning: the full nodes' declared capacities need %s to send the light nodes a round's aggregate, so models will be late at any round_period\n", needs.aggregateTime)
 	}
 	return output.printResult(api.DescribeNetwork(config), text.String()+formatMembers(config.Members))
 }

@@ -33,6 +33,8 @@ type sizing struct {
 	// linkMbit suffices for the configured period, and minPeriod for the declared capacities.
 	linkMbit  float64
 	minPeriod time.Duration
+	// aggregateTime is what the declared capacities need to send every light node the aggregate.
+	aggregateTime time.Duration
 }
 
 func estimateSizing(config *genesis.Config) sizing {
@@ -41,8 +43,9 @@ func estimateSizing(config *genesis.Config) sizing {
 	updateBytes := float64(availability.GetCodecLayout(config).GetUpdateSize())
 	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
 	aggregateBytes := float64(modelstore.GetAggregateSize(config))
-	minCapacity, maxCapacity := math.Inf(1), 0.0
+	minCapacity, maxCapacity, totalCapacity := math.Inf(1), 0.0, 0.0
 	for _, participant := range config.FullNodes {
+		totalCapacity += config.CapacityMbit(participant)
 		minCapacity, maxCapacity = min(minCapacity, config.CapacityMbit(participant)), max(maxCapacity, config.CapacityMbit(participant))
 	}
 	payloadBytes := stripeBytes * min(layout.GetFaultyLoad()*maxCapacity, float64(layout.GetStripeCount()))
@@ -55,6 +58,7 @@ func estimateSizing(config *genesis.Config) sizing {
 		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
 		roundBytes:     payloadBytes + aggregateBytes,
 		linkMbit:       (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),
+		aggregateTime:  time.Duration(math.Ceil(aggregateBytes*float64(len(config.Members)-len(config.FullNodes))*8/1e6/totalCapacity)) * time.Second,
 		minPeriod:      time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
 	}
 }

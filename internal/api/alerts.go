@@ -86,7 +86,7 @@ func listAlerts(status Status, config *genesis.Config) []string {
 			rollback.TargetRound, rollback.AgreedRound)
 	}
 	if period := status.period; period > config.Settings.Period() {
-		addAlert("The period is %v instead of %v, because consecutive rounds rejected over a third of the weight and accepted under half of it. "+
+		addAlert("The period is %v instead of %v, because a round rejected a third of the weight, and consecutive ones accepted under half of it. "+
 			"It halves after %d rounds without that. `jinhollow roster propose --set round_period=%v` keeps it.",
 			period, config.Settings.Period(), certificate.PeriodCooldownRounds, period)
 	}
