@@ -18,8 +18,10 @@ def format_adversary(kind: str, factor: int = 0) -> str:
     return f'[[adversary]]\nkind = "{kind}"\nnodes = "3#{kind} of light"\nfactor = {factor}\n'
 
 
-def format_churn(lab_count: int, full_node_count: int) -> str:
-    """Kills 3% of the labs per round, at evenly spaced times. Every other one is back after 20 s, and the others after a period."""
+def format_churn(
+    lab_count: int, full_node_count: int, trigger: str, span_seconds: float
+) -> str:
+    """Kills 3% of the labs per round, evenly over span_seconds from trigger. Half are back after 20 s, and half after a period."""
     generator, count = random.Random(1), round(0.03 * lab_count)
     labs = iter(
         generator.sample(
@@ -27,8 +29,8 @@ def format_churn(lab_count: int, full_node_count: int) -> str:
         )
     )
     return "".join(
-        f'[[fault]]\nkind = "kill"\nnodes = "{next(labs)}"\nround = {number}\n'
-        f'offset = "{(index + generator.random()) * PERIOD_SECONDS / count:.1f}s"\n'
+        f'[[fault]]\nkind = "kill"\nnodes = "{next(labs)}"\nround = {number}\ntrigger = "{trigger}"\n'
+        f'offset = "{(index + generator.random()) * span_seconds / count:.1f}s"\n'
         f'duration = "{PERIOD_SECONDS if (index + number) % 2 else 20}s"\n'
         for number in MEASURED_ROUNDS
         for index in range(count)
@@ -41,7 +43,8 @@ def list_cases(lab_count: int, full_node_count: int) -> dict[str, str]:
         "ordinary-day": format_adversary("withhold")
         + format_adversary("malformed")
         + format_adversary("replay"),
-        "churn": format_churn(lab_count, full_node_count),
+        "churn": format_churn(lab_count, full_node_count, "open", PERIOD_SECONDS),
+        "deaths-after-publish": format_churn(lab_count, full_node_count, "publish", 3),
         "header-only": format_adversary("withhold"),
         "one-chunk": format_adversary("withhold", factor=1),
         "no-key": format_adversary("withhold_key"),
