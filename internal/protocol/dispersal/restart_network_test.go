@@ -55,3 +55,20 @@ func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 func TestRestartedLabOnLongPathsLosesNoUpdate(t *testing.T) {
 	restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
 }
+
+// The lab has sent about half of its update at 1.5 Mbit/s when the outage begins. A kill also discards the segments in flight, as
+// a redial does. See journal/bugs/bug-redial-discards-upload.md.
+func TestSlowUploadThatResumesAtTheDeadlineIsAccepted(t *testing.T) {
+	const format = `
+labs = 9
+full_nodes = 7
+genesis = {round_period = "2m"}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "7", before_deadline = "21s", median = "0s"}, {nodes = "8", skip = true}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "60ms"}, {nodes = "7", upload_mbit = 1.5}]
+fault = [{kind = %q, nodes = "7", trigger = "publish", offset = "10s", duration = "12s"}]
+`
+	for _, kind := range []string{"partition", "kill"} {
+		t.Run(kind, func(t *testing.T) { requireDecisionsAccept(t, fmt.Sprintf(format, kind), 8) })
+	}
+}
