@@ -30,36 +30,44 @@ func (h History) ListLabsInBackoff(round uint64) []genesis.Participant {
 	})
 }
 
-// AddRound takes a finished round with the given number. If over two fifths of the labs have held it or are left unresolved, the
-// cause is more likely the network, and it counts against none.
-func (h History) AddRound(number uint64, round *Round, isAccepted func(genesis.Participant) bool, countRefusals func(genesis.Participant) int) {
+// Outcome is what a finished round says about its updates.
+type Outcome struct {
+	Number        uint64
+	TimelyCount   int
+	IsAccepted    func(genesis.Participant) bool
+	CountRefusals func(genesis.Participant) int
+}
+
+// AddRound takes a finished round. If over two fifths of its timely updates have held it or are left unresolved, the cause is more
+// likely the network, and it counts against no lab.
+func (h History) AddRound(round *Round, outcome Outcome) {
 	var offenders []genesis.Participant
 	unresolvedCount := 0
 	for index, w := range round.waits {
 		participant := genesis.Participant(index)
-		if earlier, isKnown := h[participant]; isKnown && isAccepted(participant) {
+		if earlier, isKnown := h[participant]; isKnown && outcome.IsAccepted(participant) {
 			h[participant] = record{holds: earlier.holds}
 		}
 		// A node that follows the cuts of others has not abandoned the update itself.
-		isMiss := w.state != Arriving && !isAccepted(participant) && countRefusals(participant) >= round.Quorum
+		isMiss := w.state != Arriving && !outcome.IsAccepted(participant) && outcome.CountRefusals(participant) >= round.Quorum
 		switch {
 		case w.isInBackoff:
 		case isMiss || w.heldFor > round.MaxHoldTime:
 			offenders = append(offenders, participant)
-		case w.supply != SupplyNone && !isAccepted(participant):
+		case w.supply != SupplyNone && !outcome.IsAccepted(participant):
 			unresolvedCount++
 		}
 	}
-	if 5*(len(offenders)+unresolvedCount) > 2*round.LabCount {
+	if 5*(len(offenders)+unresolvedCount) > 2*outcome.TimelyCount {
 		return
 	}
 	for _, participant := range offenders {
 		next := h[participant]
 		switch {
 		case round.waits[participant].heldFor > round.MaxHoldTime:
-			next.holds = next.holds.Escalate(number, maxBackoffRounds)
+			next.holds = next.holds.Escalate(outcome.Number, maxBackoffRounds)
 		case next.hasMissed:
-			next.stalls = next.stalls.Escalate(number, maxBackoffRounds)
+			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffRounds)
 		default:
 			next.hasMissed = true
 		}

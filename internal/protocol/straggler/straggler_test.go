@@ -81,6 +81,8 @@ func TestUpdateIsNotAbandonedWithoutAQuorum(t *testing.T) {
 	}
 }
 
+const timelyCount = 5
+
 func countQuorum(genesis.Participant) int { return testRule.Quorum }
 
 func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
@@ -97,13 +99,13 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 		{"drips that are accepted", []string{drip}, 1, []uint64{1, 6, 39, 296}},
 		{"an accept ends no backoff of a drip", []string{drip, prompt}, 1, []uint64{1, 6, 7, 40, 41, 298, 299}},
 		{"single stalls", []string{stall, prompt}, 1, nil},
-		{"over two fifths of the labs", []string{stall}, 3, nil},
+		{"over two fifths of the timely updates", []string{stall}, 3, nil},
 	} {
 		history := History{}
 		var awaitedRounds []uint64
 		for number := uint64(1); number <= 400; number++ {
 			rule := testRule
-			rule.LabCount = 7
+			rule.LabCount = 30
 			round, timeline := NewRound(rule, rule.LabCount), test.timelines[int(number-1)%len(test.timelines)]
 			labs := history.ListLabsInBackoff(number)
 			for _, lab := range labs {
@@ -113,7 +115,7 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 				awaitedRounds = append(awaitedRounds, number)
 			}
 			runTimelines(round, 0, slices.Repeat([]string{timeline}, test.offenderCount)...)
-			history.AddRound(number, round, func(genesis.Participant) bool { return timeline != stall }, countQuorum)
+			history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return timeline != stall }, countQuorum})
 		}
 		if !slices.Equal(awaitedRounds, test.awaitedRounds) && (test.awaitedRounds != nil || len(awaitedRounds) != 400) {
 			t.Errorf("%s: lab 0 is awaited in rounds %v, expected %v", test.name, awaitedRounds, test.awaitedRounds)
@@ -126,7 +128,7 @@ func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
 	for number := range uint64(3) {
 		round := NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, "lll")
-		history.AddRound(number, round, func(genesis.Participant) bool { return false }, func(genesis.Participant) int { return testRule.Quorum - 1 })
+		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return false }, func(genesis.Participant) int { return testRule.Quorum - 1 }})
 	}
 	if labs := history.ListLabsInBackoff(3); len(labs) > 0 {
 		t.Errorf("labs %v are in a backoff, expected none", labs)
@@ -138,7 +140,7 @@ func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 	for index, expectedCount := range []int{0, 1, 0, 0} {
 		number, round := uint64(index+1), NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, "llll")
-		history.AddRound(number, round, func(genesis.Participant) bool { return number == 3 }, countQuorum)
+		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return number == 3 }, countQuorum})
 		if labs := history.ListLabsInBackoff(number + 1); len(labs) != expectedCount {
 			t.Errorf("after round %d labs %v are in a backoff, expected %d", number, labs, expectedCount)
 		}
