@@ -457,7 +457,7 @@ components:
         stall_reason: {type: string}
         current: {type: boolean, description: False if the network may be beyond `round`. `stall_reason` says why.}
         banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
-        upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable. It gives the measured rate or time if the lab's uplink or the full nodes' links are the cause.}
+        upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable. It states what the node has observed.}
         key_refused: {type: boolean, description: "Present if over f full nodes refuse the node's key, for 90 s if it has a peer: a vote has removed or replaced it while the node was offline."}
         conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
         membership: {enum: [joining, member, removed, replaced], description: "`replaced`: the lab remains, with another key."}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/netpath"
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
@@ -87,18 +86,4 @@ func TestShortOutageIsNoLongBackoff(t *testing.T) {
 			t.Errorf("%+v: got %v", test, actual)
 		}
 	}
-}
-
-// See journal/bugs/bug-redial-discards-upload.md.
-func TestChunkInFlightSurvivesALongOutage(t *testing.T) {
-	t.Parallel()
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, "the link is closed", func(t *testing.T) {
-		s, bulk := startOutage(t, 0)
-		waitUntil(t, "the link is in a long backoff", bulk.control.isInLongBackoff)
-		s.hosts[0].checkTimeouts()
-		if s.hosts[0].checkTimeouts(); bulk.control.ctx.Err() != nil {
-			t.Fatalf("the link is closed, expected it to resume: %v", bulk.control.closeError())
-		}
-	})
 }

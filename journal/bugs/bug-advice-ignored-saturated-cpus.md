@@ -9,4 +9,5 @@ Status: fixed
 - **Fix:** The advice is earlier by twice the `SaturationDelay` of the peak lag, which falls by a quarter per round. The same scenario then lost none of the 84. Each figure is one run.
 - **Cost:** After a lag above 30 ms a lab is told to publish up to 18 s earlier, for up to four rounds.
 - **Limit:** The peak is the node's own, and is not stored. It does not cover the first saturated round of a process, or a lab whose own host is idle.
-- **Test:** `TestPublishAdviceCoversTheLagOfEarlierRounds`.
+- **Replaced:** The lead now [doubles after a lost update](bug-headers-late-on-saturated-hosts.md), whatever the cause.
+- **Test:** `TestAdvisedUpdatesAreAcceptedOnSaturatedCPUs`.

@@ -1,6 +1,6 @@
 # A fast lab loses its update if most of its links stall during the upload
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of dispersal, on real processes.
 
@@ -14,7 +14,7 @@ On real processes, with three of four links stalled at 30 to 100 Mbit/s, 1 of 13
 
 **Cost.** If such an uplink falls below about 5 Mbit/s and a faulty receiver acknowledges at once, further copies start earlier than before.
 
-**What remains.** If every first receiver stalls, the acknowledgements equal those of an uplink that has become slow. The short wait in that case too saves 2 of the 3 updates,
-but would [send further copies on a slow uplink](bug-retries-delay-slow-upload.md) without any fault, and was not adopted. The third, at 30 Mbit/s, has not been traced.
+**Fix.** Only a window of segments is in flight, so a slow uplink confirms one about every second, and silence means a stall. A lab replaces a receiver after 1.5 s of it.
+A lab that has never uploaded has a small window, and finds stalled receivers two at a time: 15 s for six, within the minute by which its first advice is early.
 
-**Tests.** `TestSecondAttemptOfAFastLabPrecedesTheProgressTimeout` and `TestGapBetweenLargeChunksEndsNoAttempt`. `TestSecondAttemptPrecedesTheProgressTimeoutIfAllReceiversStall` is expected to fail.
+**Tests.** The cases with stalled receivers of `TestUploadIsSentAboutOnceAndNeverPausesForLong`.

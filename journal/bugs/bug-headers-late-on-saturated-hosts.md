@@ -26,6 +26,9 @@ On seeds 1 to 40, the `missing` updates fell from 38 of 5,002 to 4 of 5,212, all
 
 Near the deadline a header is now also [pushed over two hops, without waiting for a tick](bug-floods-on-saturated-cores.md#partial-fix).
 
-**Open.** A header that takes longer cannot be told from a late one.
+A lab whose update was `missing` or `rejected` now doubles its lead for 8 rounds. That replaces the lead for the peak lag. With 43 labs that follow the advice at `cpu_speed = 0.002`, both rules lost none of 516 updates on three seeds.
+At 0.001, below the resource floor, both lose updates.
 
-**Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.
+**Open.** A header that takes longer cannot be told from a late one. The expected failure is of labs that ignore the advice.
+
+**Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadOncePerRoundUpToHalfAPeriod`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.

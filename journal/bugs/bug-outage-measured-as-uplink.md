@@ -1,6 +1,6 @@
 # An outage during an upload is measured as the uplink's rate
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the core, on real processes.
 
@@ -20,6 +20,6 @@ A model-run tester then lowered an uplink from 4 to 0.19 or 0.35 Mbit/s for good
 Their rate counts if it is higher, up to the previous rate, or 20 Mbit/s for a first upload. On real processes with 10M parameters, the lead after the outage is 2.7 s instead of 60.7 s.
 The uplinks that fell to 0.19 and 0.35 Mbit/s lose no update, in one run each.
 
-**What remains.** An update with at most one message of 256 KiB per receiver, such as the 1M parameters of the first report, gives no such sample. Nor does an upload that the outage leaves incomplete.
+**Fix.** The meter is deleted. The advice takes an upload's duration, in which the longest pause counts as 1.5 s. With small segments a slow uplink has many pauses, so it loses little by that.
 
-**Tests.** `TestOutageDuringUploadDoesNotLowerTheUplinkRate` and `TestGapsOfASlowerUplinkLowerTheUplinkRate`. `TestOutageDuringASmallUploadDoesNotLowerTheUplinkRate` is expected to fail.
+**Tests.** `TestOutageIsNoUploadTime` and `TestPausesOfASlowerUplinkAreUploadTime`.

@@ -1,6 +1,6 @@
 # A redial discards an almost complete upload
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the [fix for dead links](bug-dead-links-not-redialed.md), on real processes and kernel TCP.
 
@@ -20,4 +20,7 @@ None was lost if it ended over 2 s before the deadline.
 The redial stays, because the other loss affects fast labs too, in a window of 27 s.
 A complete fix would dial a replacement, and close the old link only if that is still silent afterwards. It needs two links to one peer, and was not built.
 
-**Test.** `TestChunkInFlightSurvivesALongOutage` is expected to fail, with `JINHOLLOW_KNOWN_BUGS=1`.
+**Fix.** A redial now discards at most the [send window](../upload-window.md), about 2 s of the uplink, and a round waits while the resumed upload arrives. The transport is unchanged, so the test that required the old link to stay open is void.
+An outage that lasts beyond the deadline and `straggler_timeout` loses the update by definition.
+
+**Tests.** `TestResetOfAllLinksCostsOnlyTheSegmentsInFlight` and `TestOutageCostsAnUpdateOnlyBeyondTheStragglerTimeout`.

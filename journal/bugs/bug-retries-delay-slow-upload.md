@@ -1,6 +1,6 @@
 # Further attempts delay an upload on a very slow uplink
 
-Status: open
+Status: fixed
 
 **Found by** a model-run sweep of uplink rates in the simulator.
 
@@ -18,4 +18,7 @@ A wait that followed the measured rate below 3.3 Mbit/s grew with silent receive
 A real node has no such signal. The kernel reports acknowledged bytes, which a faulty receiver sets, and which a TCP relay accepts without delivering them. So receivers that acknowledge slowly could
 hold a lab's attempt open until the holders refuse the update. That would trade a loss far below the supported rate for one that faulty nodes choose, and it was not built.
 
-**Test.** `TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate` is expected to fail.
+**Fix.** The signal that the attempts lacked is a receiver's confirmation of a small, verified unit. Chunks of 32 KiB alone made the test pass. The [send window](../upload-window.md) keeps that true for any number of receivers,
+and a chunk goes to one receiver at a time.
+
+**Tests.** `TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate` and `TestUploadIsSentAboutOnceAndNeverPausesForLong`.

@@ -1,6 +1,6 @@
 # Labs that share an uplink lose updates that they publish as advised
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the core, on real processes.
 
@@ -16,6 +16,6 @@ Using that rate for the second attempt too changed nothing.
 
 **Cost.** After one slow upload or outage, a lab is told to publish as if it had a quarter of its rate, which wears off over 10 rounds. At 40M parameters that adds up to 45 s to the lead at 20 Mbit/s, 4.5 s at 100 Mbit/s, and nothing from 250 Mbit/s.
 
-**What remains.** The first upload at a much lower rate is still lost, and so is one after about ten fast uploads. No advice can foresee it, and holders that waited longer would let a dripping lab hold every round.
+**Fix.** A round waits for an update while it arrives, so a wrong prediction costs time and no update. The rate and the partial fix are deleted: the lead follows the longest of the last 8 uploads.
 
-**Tests.** `TestLeadFallsSlowlyAfterASlowUpload` and `TestOutageOfAFastUplinkLengthensOnlyTheNextLead`. `TestFirstSlowUploadLosesNoUpdate` is expected to fail.
+**Tests.** `TestFirstSlowUploadLosesNoUpdate` and `TestLeadFollowsTheLongestOfTheLastEightUploads`.

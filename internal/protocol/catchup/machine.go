@@ -64,8 +64,6 @@ type Machine struct {
 	wakeup    machine.Deadline
 	// nextMaintenance is when the timers that need no precision are checked.
 	nextMaintenance time.Duration
-	// peakLag is the highest average of load. It falls by a quarter when a round opens.
-	peakLag time.Duration
 	// load observes the lateness of nextMaintenance.
 	load    resource.Load
 	queries fetch.Queries[Input]
@@ -134,9 +132,6 @@ func (m *Machine) GetNextTick() (time.Duration, bool) { return m.wakeup.Get() }
 // GetLag returns the average time by which the maintenance timer runs late.
 func (m *Machine) GetLag() time.Duration { return m.load.GetAverage() }
 
-// GetPeakLag returns the highest GetLag of the last few rounds.
-func (m *Machine) GetPeakLag() time.Duration { return m.peakLag }
-
 // HasReady reports whether Ready has work or output without a Tick.
 func (m *Machine) HasReady() bool { return m.isChanged }
 
@@ -148,7 +143,6 @@ func (m *Machine) Ready() Ready {
 	if m.now >= m.nextMaintenance {
 		// With this bound, a single pause of the process is no saturation.
 		m.load.Observe(m.now, min(m.now-m.nextMaintenance, 4*m.timing.StallLag))
-		m.peakLag = max(m.peakLag, m.GetLag())
 		m.queries.IsCPUSaturated = m.GetLag() > m.timing.StallLag
 		m.nextMaintenance = m.now + m.timing.MaintenanceInterval
 		m.maintainUplinks()
@@ -205,7 +199,6 @@ func (m *Machine) HandleDecision(now time.Duration, decision certificate.Decisio
 func (m *Machine) OpenRound(now time.Duration) {
 	m.CloseRound(now)
 	m.round.number = m.head.CertifiedRound + 1
-	m.peakLag -= m.peakLag / 4
 	m.openHeaders()
 	m.submitPendingEvidence()
 }

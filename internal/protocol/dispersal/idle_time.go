@@ -6,10 +6,10 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// idleMeter finds the long intervals in which a full node stored no chunk and saw no new endorsement. Slow links make steady progress,
+// idleMeter finds the long intervals in which a full node stored no segment and saw no new endorsement. Slow links make steady progress,
 // so such an interval is due to an outage or a pause, and is no transfer time.
 type idleMeter struct {
-	// progressAt is when the number of stored chunks and endorsed pieces became progressCount. The closing counts as one.
+	// progressAt is when the number of stored segments and endorsed pieces became progressCount. The closing counts as one.
 	progressCount int
 	progressAt    time.Duration
 	intervals     []idleInterval
@@ -18,17 +18,14 @@ type idleMeter struct {
 type idleInterval struct{ start, end time.Duration }
 
 func (a *advisor) measureIdleTime(now time.Duration) {
-	meter, count := &a.transferMeter.idle, 0
+	meter, count := &a.transferMeter.idle, a.storedSegmentCount
 	if a.closedAt.IsSet() {
 		count++
-	}
-	for index := range a.entries {
-		count += a.entries[index].stored.Count()
 	}
 	for creator := range genesis.Creator(len(a.Config.FullNodes)) {
 		count += a.Consensus.CountEndorsedPieces(creator)
 	}
-	// The chunks of both request pools share the link, and may all arrive together.
+	// The segments of both request pools share the link, and may all arrive together.
 	if now-meter.progressAt > 2*a.timing.ProgressTimeout()+getTransferTime(2*minTotalWindows*a.Geometry.SegmentBytes, a.linkMbit) {
 		if last := len(meter.intervals) - 1; last >= 0 && meter.intervals[last].start == meter.progressAt {
 			meter.intervals = meter.intervals[:last]

@@ -147,7 +147,8 @@ type roundState struct {
 	closedAt machine.Deadline
 	lastStep time.Duration
 	// confirmedAt is when any peer last confirmed a segment.
-	confirmedAt time.Duration
+	confirmedAt        time.Duration
+	storedSegmentCount int
 
 	isDecided bool
 	// flooders is the last argument of SetFlooders.

@@ -160,6 +160,7 @@ func (r *Round) storeSegment(now time.Duration, key segmentKey) {
 	}
 	r.changeSegmentState(key, states[key.index-start], segmentStored)
 	r.recordProgress(now, key.participant)
+	r.storedSegmentCount++
 	r.downloads.failed[key.participant] &^= 1 << chunk
 	if !r.holders.spareChunks.Contains(chunk) {
 		e.downloadTime = now - e.headerAt

@@ -38,16 +38,13 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	return snapshot
 }
 
-// getPublishLead returns Status.PublishLead. Saturated CPUs delay both the signing of a header and its spreading. The
-// saturation begins only when the labs publish, so the current lag does not predict it.
+// getPublishLead returns Status.PublishLead.
 func (r *Replica) getPublishLead() time.Duration {
-	schedule := r.getSchedule()
 	lead := r.round.estimatedLead
 	if r.round.transfer != nil {
 		lead = r.round.transfer.GetPublishLead()
 	}
-	lead += 2 * schedule.SaturationDelay(r.catchUp.GetPeakLag())
-	return min(lead, schedule.MaxPublishLead()) + schedule.HeaderSpread()
+	return lead + r.timing.GetSchedule(r.round.Config, r.round.PeriodState).HeaderSpread()
 }
 
 func (r *Replica) describeSigning(snapshot *Snapshot) {

@@ -63,7 +63,6 @@ type CatchUp interface {
 	GetClock() *roundclock.Clock
 	GetDeadline() machine.Deadline
 	GetLag() time.Duration
-	GetPeakLag() time.Duration
 }
 
 // Aggregation is what a replica needs of an aggregation.Machine.

@@ -43,21 +43,3 @@ func TestLagOfARoundWithoutGossipFollowsTheMaintenanceTimer(t *testing.T) {
 		t.Errorf("the lag is %v, 10 s after the saturation", f.round.consensus.GetLag())
 	}
 }
-
-// The saturation begins when the labs publish, so the advice must rest on the lag of earlier rounds.
-func TestPublishAdviceCoversTheLagOfEarlierRounds(t *testing.T) {
-	f, deadline := openSecondRound(t, 2*time.Second)
-	getLead := func() time.Duration { return f.TakeSnapshot().status.PublishLead }
-	idleLead := getLead()
-	f.runSaturatedUntil(f.now+20*time.Second, deadline)
-	f.runUntil(f.now+20*time.Second, deadline)
-	if f.catchUp.OpenRound(f.now); getLead() < idleLead+10*time.Second {
-		t.Errorf("the lead after a saturated round is %v, expected at least %v", getLead(), idleLead+10*time.Second)
-	}
-	for range 5 {
-		f.catchUp.OpenRound(f.now)
-	}
-	if getLead() != idleLead {
-		t.Errorf("the lead after 5 rounds without lag is %v, expected %v", getLead(), idleLead)
-	}
-}
