@@ -1,5 +1,6 @@
 """Ed25519 verification by the ZIP-215 rules. OpenSSL and libsodium refuse signatures that these rules accept."""
 
+import functools
 import hashlib
 
 FIELD_PRIME = 2**255 - 19
@@ -48,6 +49,7 @@ def multiply_point(scalar: int, point: Point) -> Point:
 BASE_POINT = decode_point(bytes([0x58] + 31 * [0x66]))
 
 
+@functools.lru_cache(maxsize=1 << 12)
 def is_valid_public_key(public_key: bytes) -> bool:
     """Return whether `public_key` is a canonical encoding of a point that does not have small order.
 
@@ -60,6 +62,7 @@ def is_valid_public_key(public_key: bytes) -> bool:
     return point[1] < FIELD_PRIME and multiply_point(8, point)[0] != 0
 
 
+@functools.lru_cache(maxsize=1 << 14)  # Documents repeat the certificates of their transitions.
 def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
     """Return whether s < GROUP_ORDER and [8][s]B = [8]R + [8][k]A."""
     try:
