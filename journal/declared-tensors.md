@@ -37,7 +37,8 @@ A GPU's result is copied to the host asynchronously and read once it is ready, a
 
 A loop that skips the step for a non-finite loss never called the client again once the weights were NaN. The checksum at the end of a step finds that at once on a CPU. It does not on a GPU, nor
 if the weights are finite and only the loss overflows. `record_loss` is optional, and may be called on one rank. So a forward pass counts as a skipped step once the loop is far beyond its usual
-number of passes per step. That count is equal on all ranks, so it needs no message. Pipeline stages are exempt, because a stage that waits inside the schedule would block the others.
+number of passes per step. The count alone was a wrong guess: it loaded a model into the graph of an unusually long episode, and sent a DDP rank with more micro-batches into a collective operation alone.
+So a weight must also be non-finite or, where the ranks can agree, half a period must have passed without a step. Pipeline stages are exempt, because a stage that waits inside the schedule would block the others.
 
 Restoring at once had two consequences that the tests found. A lab whose every step diverged never loaded another model, until the next round took precedence over a restore.
 And three bad steps in a row used up the restores from the backup, which now count rounds.

@@ -9,6 +9,7 @@ import copy
 import io
 import logging
 import statistics
+import sys
 import tempfile
 import time
 from collections import defaultdict, deque
@@ -47,6 +48,7 @@ class Samples:
         yield
         synchronize()
         self.seconds[label].append((time.perf_counter() - start_time) / operation_count)
+        print(f"{label}: {self.seconds[label][-1]:.6f} s", file=sys.stderr)
 
     def print_table(self, parameter_count: int) -> None:
         print(f"{parameter_count:,} parameters")
@@ -114,7 +116,7 @@ def measure_operations(size: str, device: str, dtype: torch.dtype) -> None:
     for parameter in model.to_empty(device=device).parameters():
         parameter.detach().fill_(0.5)
     tensors = [{"name": name, "shape": list(tensor.shape)} for name, tensor in model.named_parameters()]
-    waiter = mock.Mock(retry_request=lambda _: {"model": {"tensors": tensors}})
+    waiter = mock.Mock(retry_request=lambda _: {"model": {"tensors": tensors}, "round_period_seconds": 120})
     optimizers, options = Optimizers(model, torch.optim.SGD(model.parameters())), ModelOptions((), {}, None, None, None)
     exchange, samples = WeightExchange(optimizers, Replicas(model, None), waiter, print, options), Samples()
     assert exchange.host

@@ -220,11 +220,16 @@ def test_checkpoint_that_from_pretrained_takes_is_bound(
         jinhollow.load_model(loaded, edit_weights(tmp_path, lambda tensors: tensors | {"unknown": torch.ones(2)}))
 
 
-def test_position_tables_that_are_not_saved_stay_local(start_network: StartNetwork, tmp_path: Path) -> None:
+def test_position_tables_that_are_not_saved_are_frozen(start_network: StartNetwork, tmp_path: Path) -> None:
     sizes = {f"{part}_{key}": 1 for part in ("encoder", "decoder") for key in ("layers", "attention_heads", "ffn_dim")}
     config = transformers.MarianConfig(vocab_size=99, d_model=16, pad_token_id=0, decoder_start_token_id=0, **sizes)
     transformers.MarianMTModel(config).save_pretrained(directory := tmp_path / "pretrained")
-    open_lab(start_network(directory)[0], transformers.MarianMTModel.from_pretrained(directory))
+    open_lab(node := start_network(directory)[0], model := transformers.MarianMTModel.from_pretrained(directory))
+    optimizer, table = torch.optim.AdamW(model.parameters()), model.model.encoder.embed_positions.weight
+    lab = jinhollow.Lab(model, optimizer, client=node.create_client())
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"embed_positions\.weight.*requires_grad_\(False\)"), lab:
+        table.requires_grad_().sum().backward()
+        optimizer.step()
 
 
 @pytest.mark.parametrize(
@@ -416,8 +421,8 @@ def test_adapter_directory_is_joinable_or_refused(
 
 
 def load_adapter_of_random_base(model: nn.Module, directory: Path) -> None:
-    local = [name for name, parameter in model.named_parameters() if not parameter.requires_grad]
-    jinhollow.load_model(model, directory / "adapter" / "adapter_model.safetensors", local=local)
+    path = directory / "adapter" / "adapter_model.safetensors"
+    jinhollow.load_model(model, path, local=read_advice(model, path, "local"))
 
 
 def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -168,7 +169,7 @@ def create_job_with_frozen_tensors() -> Job:
 def test_changed_module_is_refused_before_publishing(start_network: StartNetwork) -> None:
     client = start_network(create_job_with_frozen_tensors().model)[0].create_client()
     for edit_job, expected in [
-        (unfreeze_layer, r"trains tensor '0.weight', which is frozen"),
+        (unfreeze_layer, r"trains tensor '0.weight', which this run does not train"),
         (replace_parameter, "'4.bias' was removed, replaced, tied or resized"),
         (resize_parameter, "'table' was removed, replaced, tied or resized"),
         (tie_parameters, "'2.bias' was removed, replaced, tied or resized"),
@@ -225,6 +226,39 @@ def test_parameter_that_network_lacks_must_be_local(start_network: StartNetwork)
     job.run_steps(4)
     lab.abort()
     assert lab.published_round == 1 and not torch.equal(job.model[5].bias, initial_bias)
+
+
+def test_tensor_that_founder_left_out_is_trained_only_if_lab_declares_it(
+    start_network: StartNetwork, tmp_path: Path
+) -> None:
+    jinhollow.save_model(
+        create_job_with_frozen_tensors().model, path := tmp_path / "0.safetensors", include_frozen=False
+    )
+    client, job = start_network(path)[0].create_client(), create_job_with_frozen_tensors()
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"local=\['0.weight'\]"), job.open_lab(client):
+        unfreeze_layer(job)
+        job.run_steps(1)
+    job.open_lab(client, local=["0.weight"]).abort()
+
+
+def test_no_model_is_loaded_into_unusually_long_graph(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    lab = job.open_lab(nodes[0].create_client(), steps_per_round=10, overlap=True)
+    job.run_steps(10)
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        with (other := Job(seed + 1)).open_lab(client, steps_per_round=10):
+            other.run_steps(10)
+
+    run_labs(nodes[1:], train_lab)
+    assert lab._leader
+    while lab._leader.synchronizer.latest[0].round.number < 2:
+        time.sleep(0.05)
+    sum(compute_loss(job.model) for _ in range(30)).backward()
+    assert lab.round == 1
+    job.optimizer.step()
+    lab.abort()
+    assert lab.round == 2
 
 
 def test_parameters_with_common_elements_are_refused(start_network: StartNetwork, tmp_path: Path) -> None:

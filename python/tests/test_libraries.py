@@ -230,7 +230,9 @@ def test_torchtitan_trains(start_network: StartNetwork, tmp_path: Path, degrees:
     assert all(len(weights) < len(certified) for weights, _ in results) == ("pipeline_parallel_degree" in degrees)
 
 
-@pytest.mark.skipif("JINHOLLOW_TEST_GPT2" not in os.environ, reason="downloads 550 MB and needs 12 GB of memory")
+@pytest.mark.skipif(
+    "JINHOLLOW_TEST_GPT2" not in os.environ, reason="downloads 550 MB and needs 17 GB of memory and 6 GB of disk"
+)
 def test_labs_continue_gpt2_and_its_export_is_certified(
     start_network: StartNetwork, binary: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

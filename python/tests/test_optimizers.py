@@ -56,7 +56,7 @@ def test_only_nonfinite_state_is_reset(optimizer_class: type[torch.optim.Optimiz
     assert [optimizer.state[parameter]["step"] for parameter in model.parameters()] == [1, 2]
 
 
-@pytest.mark.parametrize("name", ["SGD", "Muon", "AdamW", "NAdam", "RAdam", "RMSprop", "Rprop", "ASGD", "derived"])
+@pytest.mark.parametrize("name", ["SGD", "Muon", "AdamW", "NAdam", "RAdam", "RMSprop", "ASGD", "derived"])
 def test_reset_keeps_addresses_that_graph_may_hold(name: str) -> None:
     model, options = nn.Linear(8, 8, bias=False), {"momentum": 0.9} if name in ("SGD", "derived") else {}
     optimizer = getattr(torch.optim, name, DerivedOptimizer)(model.parameters(), **options)

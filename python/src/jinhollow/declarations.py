@@ -151,8 +151,10 @@ class DeclaredTensors:
         self.shared: References = {}
         """The trained and the averaged tensors, which every round publishes and loads."""
         self.frozen: References = {}
-        """The tensors that are loaded once, and those of an adapter's base model, which have no spec."""
+        """The tensors that are loaded once, and without a spec an adapter's base model and a model's constant tables."""
         self.local: References = {}
+        self._table_keys: set[str] = set()  # from_pretrained may give these constant parameters requires_grad.
+        self._genesis_local: References = {}  # Those that `local` does not match.
         for stage in model if isinstance(model, Stages) else [model]:
             self._declare_stage(stage)
         self._parameters = {
@@ -188,14 +190,16 @@ class DeclaredTensors:
         if new_keys := {key for key, reference in present.items() if reference not in self._known_references}:
             new_keys -= find_local_keys(self._model, self._patterns) | find_unsaved_keys(self._model)
             if new_keys:
-                raise ModelMismatchError(_describe_undeclared(new_keys))
+                raise ModelMismatchError(_describe_undeclared(new_keys, present.keys() - new_keys))
         check_shared_memory(self.shared)
-        frozen_keys = {id(reference.tensor): key for key, reference in self.frozen.items()}
+        # A founder's include_frozen=False makes tensors local that no lab is meant to train.
+        frozen_keys = {id(tensor): key for key, tensor in self.get_tensors(self.frozen | self._genesis_local).items()}
         present_ids = {id(reference.tensor) for reference in present_references}
         for parameter in trained_parameters:
-            if key := frozen_keys.get(id(parameter), ""):
+            key = frozen_keys.get(id(parameter), "")
+            if key and (key not in self._table_keys or parameter.grad is not None):
                 raise ModelMismatchError(
-                    f"the optimizer trains tensor {key!r}, which is frozen in this run; "
+                    f"the optimizer trains tensor {key!r}, which this run does not train; "
                     f"call requires_grad_(False) on it, or pass local=[{key!r}] to train this lab's own copy"
                 )
             if id(parameter) not in present_ids:
@@ -211,8 +215,12 @@ class DeclaredTensors:
         other_names = (manifest.kinds.keys() | manifest.targets.keys()) - manifest.shapes.keys()
         sources = match_names(stage, manifest.shapes, other_names, keys, local_keys)
         for name, source in sources.items():
-            if manifest.kinds.get(name) == Kind.LOCAL or self._patterns.match(name):
+            if self._patterns.match(name):
                 local_keys.update(part.key for part in source.parts)
+        for name, source in sources.items():
+            if manifest.kinds.get(name) == Kind.LOCAL and (key := source.parts[0].key) not in local_keys:
+                self._genesis_local[key] = references[key]
+                local_keys.add(key)
         names = self._resolve_ties(sources)
         for name in sorted(manifest.shapes.keys() & sources.keys()):
             kind, parts = Kind(manifest.kinds.get(name, Kind.TRAINED)), []
@@ -227,10 +235,14 @@ class DeclaredTensors:
         others = {key: reference for key, reference in references.items() if reference not in bound_references}
         undeclared = {key: others[key].tensor for key in others.keys() - local_keys - unsaved_keys}
         base_keys = list_base_tensors(stage, undeclared) if undeclared else set()
-        self.frozen |= {key: others[key] for key in sorted(base_keys)}
+        table_keys = {key for key in (others.keys() & unsaved_keys) - local_keys if not others[key].is_buffer}
+        self._table_keys |= table_keys
+        self.frozen |= {key: others.pop(key) for key in sorted(base_keys | table_keys)}
         self.local |= {key: value for key, value in others.items() if key not in undeclared and value.is_persistent}
         if undeclared_keys := undeclared.keys() - base_keys:
-            self.declaration.mismatches.append(_describe_undeclared(undeclared_keys))
+            self.declaration.mismatches.append(
+                _describe_undeclared(undeclared_keys, (references.keys() - others.keys()) | sources.keys())
+            )
 
     def _resolve_ties(self, sources: dict[str, Source]) -> dict[str, str]:
         """Give each alias's Source to its target, and return the network's name of each tensor that is listed whole."""
@@ -308,25 +320,27 @@ def _list_mismatches(manifest: Manifest, merged: Declaration, local: Collection[
     if missing_names:
         yield (
             f"tensor {missing_names[0]!r} has shape {manifest.shapes[missing_names[0]]} in the network and is not in "
-            f"the module; if the module lacks it on purpose, pass local={_abbreviate_names(missing_names)}"
+            f"the module; if the module lacks it on purpose, pass local={_abbreviate_names(missing_names, merged.sources)}"
         )
     for key, spec in merged.specs.items():
         if (count := element_counts[key]) < spec.shape.numel():
             yield f"tensor {key!r} has shape {list(spec.shape)} in the module, and only {count} elements in the network"
 
 
-def _describe_undeclared(keys: Collection[str]) -> str:
+def _describe_undeclared(keys: Collection[str], other_names: Collection[str]) -> str:
     return (
         f"tensor {min(keys)!r} is in the module, but not in the network or in a base model's files, so it can differ "
-        f"between labs and exports lack it; found the run with it, or pass local={_abbreviate_names(keys)} to keep it "
+        f"between labs and exports lack it; found the run with it, or pass local={_abbreviate_names(keys, other_names)} to keep it "
         "as this lab's own"
     )
 
 
-def _abbreviate_names(names: Collection[str]) -> list[str]:
-    """Return a value of `local` that matches `names`."""
-    if len(names) <= _MAX_LISTED_MISMATCHES:
-        return sorted(names)
+def _abbreviate_names(names: Collection[str], other_names: Collection[str]) -> list[str]:
+    """Return a value of `local` that matches `names`, and none of `other_names`."""
     patterns = sorted({re.sub(r"(?<=\.)\d+(?=\.)", "*", name) for name in names})
     prefix = os.path.commonprefix(patterns).rpartition(".")[0]  # noqa: RUF071 - These are not paths.
-    return [prefix] if prefix and len(patterns) > _MAX_LISTED_MISMATCHES else patterns
+    candidates = [sorted(names), patterns, [prefix]] if prefix else [sorted(names), patterns]
+    valid = [local for local in candidates if not any(map(compile_patterns(local).match, other_names))] or [
+        sorted(names)
+    ]
+    return next((local for local in valid if len(local) <= _MAX_LISTED_MISMATCHES), valid[-1])

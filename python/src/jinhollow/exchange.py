@@ -2,9 +2,11 @@
 
 import functools
 import os
+import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import Any
 
 import torch
 from torch.utils.hooks import RemovableHandle
@@ -22,7 +24,7 @@ from jinhollow.optimizers import Optimizers
 from jinhollow.recipe import check_recipe
 from jinhollow.replicas import Block, Replicas, Visitor
 from jinhollow.reporter import logger
-from jinhollow.tensors import Tensors, supports_arithmetic
+from jinhollow.tensors import Tensors, is_finite, supports_arithmetic
 from jinhollow.waiter import NodeWaiter
 
 
@@ -79,12 +81,13 @@ class WeightExchange:
         self._rescaling_modules = find_rescaling_modules(model)
         undo_rescaling(self._rescaling_modules)
 
-        def fetch_manifest() -> Manifest:
+        def fetch_network() -> Any:
             assert waiter
             check_recipe(waiter, model, options.recipe, options.model_directory)
-            return Manifest.parse_tensors(waiter.retry_request(waiter.client.get_network)["model"]["tensors"])
+            return waiter.retry_request(waiter.client.get_network)
 
-        manifest = self._control.call_on_leader(fetch_manifest).add_ties(options.ties)
+        network = self._control.call_on_leader(fetch_network)
+        manifest = Manifest.parse_tensors(network["model"]["tensors"]).add_ties(options.ties)
         declared = self._control.call_deferred(DeclaredTensors, model, manifest, options.local)
         self._control.raise_deferred_error()
         assert declared
@@ -104,6 +107,8 @@ class WeightExchange:
         self._loaded_checksums: Checksums | None = None
         self._has_diverged = False  # since the last load
         self._edit_depth = 0
+        self._step_time, self._stall_seconds = time.monotonic(), network["round_period_seconds"] / 2
+        optimizers.is_stalled = functools.partial(self._is_stalled, trained)
         self.host = HostWeights(self.binding, self.binding.allocate_snapshot()) if self._control.is_leader else None
 
     @property
@@ -120,6 +125,7 @@ class WeightExchange:
 
     def end_step(self, step_count: int | None) -> None:
         """Optimizers.register_hooks describes `step_count`."""
+        self._step_time = self._step_time if step_count == 0 else time.monotonic()
         self._monitor.record_end()
         self._report_faults(must_wait=False, error=self._check_master_weights(is_last=step_count is not None))
 
@@ -200,6 +206,14 @@ class WeightExchange:
 
     def _get_shared_tensors(self) -> Tensors:
         return self.tensors.get_tensors(self.tensors.shared)
+
+    def _is_stalled(self, trained: Tensors) -> bool:
+        is_nonfinite = not all(map(is_finite, trained.values()))
+        if self._control.is_connected and self._replicas.is_complete:
+            return is_nonfinite  # Replicas have equal weights, but may make different numbers of forward passes.
+        return bool(
+            self._control.find_maximum(is_nonfinite or time.monotonic() - self._step_time > self._stall_seconds)
+        )
 
     def _record_start(self) -> None:
         undo_rescaling(self._rescaling_modules)

@@ -22,7 +22,7 @@ from jinhollow.tensors import HostCopy, get_shape, is_finite
 # An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
 # critic steps of a GAN, between which a load could invalidate a retained autograd graph.
 _IDLE_STEP_COUNT = 8
-# A loop is skipping its steps once it has made this many forward passes more than twice its most for one step.
+# A loop may be skipping its steps once it has made this many forward passes more than twice its most for one step.
 _IDLE_FORWARD_COUNT = 8
 
 
@@ -45,6 +45,8 @@ class Optimizers:
             raise UnsupportedError(f"optimizer is a {name}, expected a torch.optim.Optimizer or a wrapper of one")
         self.is_in_graph = False
         """Whether a CUDA graph may hold the addresses of the state."""
+        self.is_stalled: Callable[[], bool] = lambda: True
+        """Confirms that a loop far beyond its usual forward passes skips its steps, and is not building one graph."""
         self._stepped: dict[Any, None] = {}  # since the last learn_step_order, in the order of their last steps
         self._step_counts = [0] * len(self._step_order)  # since the last step of a later optimizer
 
@@ -148,7 +150,7 @@ class _StepObserver:
         """Treat a forward pass as a skipped step if the loop has stopped stepping, as it may for a non-finite loss."""
         if self._open_members is None and not _is_capturing() and not _is_in_backward():
             self._forward_count += 1
-            if self._forward_count > self._forward_limit:
+            if self._forward_count > self._forward_limit and self._optimizers.is_stalled():
                 self._before_step()
                 self._after_step(0)
 
@@ -251,7 +253,8 @@ def reset_optimizer_state(
     for optimizer in optimizers:
         # Zeros are a valid state of PyTorch's optimizers, and keep the addresses that a CUDA graph holds. Any other
         # optimizer creates its state again, which may have quantization tables or master weights.
-        is_zeroed = is_in_graph or is_builtin(optimizer) or isinstance(optimizer, torch.optim.Adagrad)
+        has_zero_state = is_builtin(optimizer) and not isinstance(optimizer, torch.optim.Rprop)  # It keeps step sizes.
+        is_zeroed = is_in_graph or has_zero_state or isinstance(optimizer, torch.optim.Adagrad)
         for state in optimizer.state.values():
             tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
             if not tensors or is_kept(tensors):
