@@ -58,7 +58,7 @@ class ModelBinding:
             elif part.key in tensors and part.indexes is not None:
                 write_elements(tensors[part.key], part.indexes, read_elements(values, part.selection))
 
-    def encode_update(self, base: Tensors, snapshot: Tensors, step_count: int) -> EncodedUpdate:
+    def encode_update(self, base: Tensors, snapshot: Tensors, step_count: int, scores: str = "") -> EncodedUpdate:
         """Return `base` minus `snapshot`, which must not change while the result is in use. Other tensors are zero."""
         minuend, subtrahend = allocate_slice(), allocate_slice()
 
@@ -85,7 +85,8 @@ class ModelBinding:
                     write_elements(update, part.selection, values)
             yield from update.view(-1).split(SLICE_ELEMENTS)
 
-        return EncodedUpdate({name: source.shape for name, source in self.sources.items()}, step_count, iterate_values)
+        shapes = {name: source.shape for name, source in self.sources.items()}
+        return EncodedUpdate(shapes, step_count, iterate_values, scores)
 
     def _find_equal_key(self, name: str, tensors: Tensors) -> str | None:
         """Return the key in `tensors` that is the network's tensor `name` as a whole."""

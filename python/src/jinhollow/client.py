@@ -138,6 +138,15 @@ class Client:
         result = _decode_json(self._send("PUT", f"/v1/rounds/{round_number}/update", update))
         return str(result["payload_hash"])
 
+    def get_sample(self, round_number: int) -> dict[str, list[list[int]]]:
+        """Return the ranges of each flattened tensor that a probe of a finalized round covers, in the probe's order."""
+        tensors = self.get_json(f"/v1/rounds/{round_number}/sample")["tensors"]
+        return {tensor["name"]: tensor["ranges"] for tensor in tensors}
+
+    def compute_scores(self, round_number: int, probe: bytes) -> str:
+        """Return the metadata entry `scores` of the next update. `probe` is the gradients before and after a round."""
+        return str(_decode_json(self._send("POST", f"/v1/rounds/{round_number}/scores", probe))["scores"])
+
     def report_loss(
         self, round_number: int, *, training_loss: float | None = None, validation_loss: float | None = None
     ) -> None:

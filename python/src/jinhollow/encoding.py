@@ -34,8 +34,9 @@ class EncodedUpdate:
         shapes: Mapping[str, Sequence[int]],
         step_count: int,
         iterate_values: Callable[[str], Iterator[torch.Tensor]],
+        scores: str = "",
     ) -> None:
-        header: dict[str, Any] = {"__metadata__": {"steps": str(min(step_count, _MAX_STEP_COUNT))}}
+        header: dict[str, Any] = {"__metadata__": {"steps": str(min(step_count, _MAX_STEP_COUNT)), "scores": scores}}
         self._data_length = 0
         for name, shape in shapes.items():
             end = self._data_length + _VALUE_BYTES * math.prod(shape)
@@ -107,6 +108,11 @@ def fill_values(stream: io.BufferedIOBase, values: torch.Tensor) -> torch.Tensor
     """Read the next values of a file into a contiguous float32 tensor, and return it."""
     _fill_buffer(stream, _view_bytes(values))
     return values
+
+
+def encode_values(values: torch.Tensor) -> bytes:
+    """Return the bytes of a contiguous float32 tensor."""
+    return bytes(_view_bytes(values.view(-1)))
 
 
 def _view_bytes(values: torch.Tensor) -> memoryview:

@@ -23,6 +23,7 @@ from jinhollow.leader import Leader
 from jinhollow.masters import MasterLookup
 from jinhollow.messages import RoundResult
 from jinhollow.optimizers import Optimizers
+from jinhollow.probe import Probe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options
@@ -105,6 +106,8 @@ class Lab:
         log_metrics: Called as log_metrics(metrics, round) on rank 0 with the metrics and the outcome of each round.
         dataset: A RoundDataset, which then follows the rounds.
         scheduler: A RoundScheduler, or one per optimizer, which then follows the certified progress.
+        probe: Score the other labs' updates with this lab's gradients, which defends the model against poison. It
+            takes 2 bytes of host memory per parameter. A lab loses nothing without it.
         close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
             does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
@@ -132,6 +135,7 @@ class Lab:
         log_metrics: Callable[[dict[str, float], int], object] | None = None,
         dataset: RoundDataset | None = None,
         scheduler: RoundScheduler | Sequence[RoundScheduler] = (),
+        probe: bool = True,
         close_timeout: float | None = None,
         recipe: bytes | None = None,
         model_directory: str | os.PathLike[str] | None = None,
@@ -174,6 +178,8 @@ class Lab:
                     steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
                 )
                 self._leader = Leader(self._exchange.host, waiter, options, counts_steps=bool(self._schedulers))
+            scorer = self._leader.synchronizer.scorer if self._leader else None
+            self._probe = Probe(self._exchange.tensors.list_trained_parameters(), replicas, scorer) if probe else None
             self._synchronize()
             if self._state == _State.TERMINATED:
                 raise SystemExit(EXIT_CODE)
@@ -184,7 +190,7 @@ class Lab:
         self._hooks += self._exchange.register_hooks()
         on_divergence = partial(self._invalidate_weights, "GradScaler finds an overflow at every scale")
         self._hooks += self._optimizers.register_hooks(
-            self._begin_step, self._end_step, on_divergence, observes_forward=not replicas.is_pipeline
+            self._begin_optimizer_step, self._end_step, on_divergence, observes_forward=not replicas.is_pipeline
         )
 
     @property
@@ -290,6 +296,11 @@ class Lab:
         if self._activity != _Activity.RUN_STEP and self._state == _State.OPEN:
             self._exchange.begin_step()
             self._activity = _Activity.STEP
+
+    def _begin_optimizer_step(self) -> None:
+        self._begin_step()
+        if self._probe and self._activity == _Activity.STEP and self._state == _State.OPEN:
+            self._probe.record_step()
 
     def _end_step(self, step_count: int | None) -> None:
         if self._activity == _Activity.RUN_STEP:
@@ -400,6 +411,8 @@ class Lab:
                 "round %d: lab.shard is now %s; data from an earlier shard is another lab's too, so use RoundDataset"
             )
             logger.warning(message, self.round, shard)
+        if self._probe:
+            self._probe.open_round(self.round)
         self._loaded_round, self.shard = self.round, shard
 
     def _evaluate_model(

@@ -124,6 +124,11 @@ class Replicas:
             self._device = torch.device("cuda", torch.cuda.current_device())
             self._device = next((tensor.device for tensor in tensors.values() if tensor.is_cuda), self._device)
 
+    def is_shard_owner(self, key: str, tensor: torch.Tensor) -> bool:
+        """Report whether this is the lowest rank that has its shard of `tensor`. It is not a collective operation."""
+        values, offsets, _ = locate_shard(tensor)
+        return self._layouts[key].owners[offsets, values.shape] == self.control.rank
+
     def check_even_inputs(self) -> None:
         """Raise UnsupportedError within join(), where a rank without inputs would leave the others waiting."""
         for config in (module._join_config for module in self._ddp_modules):

@@ -21,6 +21,7 @@ from jinhollow.encoding import EncodedUpdate, iterate_data, read_shapes
 from jinhollow.errors import ApiError, LabRemovedError
 from jinhollow.estimates import UploadEstimate
 from jinhollow.messages import NodeView, Round, RoundResult, Submission, Upload, UploadState
+from jinhollow.probe import Scorer
 from jinhollow.reporter import Reporter, logger
 from jinhollow.shard import read_roster
 from jinhollow.tensors import Tensors
@@ -75,7 +76,7 @@ class Synchronizer:
         """The newest view, and the base of its round. Rounds with equal `base_hash` share that object."""
         self.step_time = -math.inf
         """Set by the training thread at each step."""
-        self.reporter = Reporter(waiter.client)
+        self.reporter, self.scorer = Reporter(waiter.client), Scorer(waiter.client, binding)
         self._waiter, self._client, self._binding, self._snapshot = waiter, waiter.client, binding, snapshot
         self._submissions: queue.SimpleQueue[Submission] = queue.SimpleQueue()
         self._upload_estimate: UploadEstimate | None = None
@@ -290,7 +291,8 @@ class Synchronizer:
                 return None
 
     def _publish_snapshot(self, open_round: Round, submission: Submission) -> None:
-        update = self._binding.encode_update(self.latest[1], self._snapshot, submission.step_count)
+        scores = self.scorer.get_scores(open_round.number - 1)
+        update = self._binding.encode_update(self.latest[1], self._snapshot, submission.step_count, scores)
 
         def upload_update() -> UploadState:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.
