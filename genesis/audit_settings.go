@@ -4,7 +4,7 @@ package genesis
 type AuditSettings struct {
 	// SketchRounds is the number of rounds for which a node keeps the sketches of updates.
 	SketchRounds int `toml:"sketch_rounds" json:"sketch_rounds"`
-	// BehaviorChecks enables the checks that ask whether an update looks like training.
+	// BehaviorChecks enables the checks that ask whether an update looks like training, and the labs' scores of each other.
 	BehaviorChecks bool `toml:"behavior_checks" json:"behavior_checks"`
 	// ConflictCheck enables the one among them that excludes a group of labs whose data contradicts the others'.
 	ConflictCheck bool `toml:"conflict_check" json:"conflict_check"`

@@ -21,10 +21,8 @@ func TestLightNodeExplainsItsRefusal(t *testing.T) {
 			_, err := lab.client.WaitForStatus(ctx, round, testTimeout)
 			requireNoError(t, err)
 			update := generateUpdate(10*int(round) + index)
-			for position := range update {
-				if index == lightLab && round == 1 {
-					update[position] *= 40
-				}
+			if index == lightLab && round == 1 {
+				clear(update)
 			}
 			_, err = lab.client.PublishUpdate(ctx, round, encodeTensors(t, testTensors, update))
 			requireNoError(t, err)
@@ -38,8 +36,8 @@ func TestLightNodeExplainsItsRefusal(t *testing.T) {
 	if report.Reason != "rejected" || report.Source == nil || *report.Source == lightLab || len(report.Refusals) != 1 {
 		t.Fatalf("report is %+v, expected one refusal reason from a full node's record", report)
 	}
-	if refusal := report.Refusals[0]; refusal.Reason != "norm_too_large" || refusal.Value < 35 || refusal.Value > 45 || !strings.Contains(report.Advice, "unscaled") {
-		t.Errorf("refusal is %+v and advice is %q, expected a norm ratio near 40", refusal, report.Advice)
+	if refusal := report.Refusals[0]; refusal.Reason != "norm_too_small" || !strings.Contains(report.Advice, "optimizer step") {
+		t.Errorf("refusal is %+v and advice is %q, expected norm_too_small", refusal, report.Advice)
 	}
 	if report, err = client.GetExplanation(ctx, 2, lightLab); err != nil || report.Outcome != "accept" || len(report.Endorsers) < 3 {
 		t.Errorf("round 2 gave %+v and %v, expected an accept with at least 3 endorsers", report, err)

@@ -50,10 +50,7 @@ type Auditor struct {
 	maxHistorySamples    int
 	acceptedFingerprints acceptedFingerprints
 	isUnapplied          func(uint64, genesis.Participant, fingerprint.Fingerprint) bool
-	version1Digests      version1Digests
-	averagedDigests      *averagedDigests
-	signDigests          signDigests
-	pendingDigests       pendingDigests
+	pendingLog           pendingLog
 	sampleFiles          sampleFiles
 
 	mutex     sync.Mutex
@@ -71,8 +68,10 @@ func Open(options Options) (*Auditor, error) {
 	a := &Auditor{
 		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples), isUnapplied: options.IsUnapplied,
 		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger}, sampleFiles: sampleFiles{options},
-		signDigests:    signDigests{digestLog: digestLog{options: options, name: digestLogName}},
-		pendingDigests: pendingDigests{digestLog: digestLog{options: options, name: pendingLogName}},
+		pendingLog: pendingLog{options: options},
+	}
+	if err := options.FS.MkdirAll(options.Directory); err != nil {
+		return nil, err
 	}
 	if err := a.loadHistory(); err != nil {
 		return nil, err
@@ -83,22 +82,20 @@ func Open(options Options) (*Auditor, error) {
 // loadHistory replaces the history in memory with that of the files, which must be closed. After an error it is unchanged.
 func (a *Auditor) loadHistory() error {
 	options := a.sampleFiles.options
-	version1, version1Error := loadVersion1Digests(options)
-	averaged, averagedError := loadAveragedDigests(options)
-	if err := errors.Join(version1Error, averagedError, a.pendingDigests.loadLastRound()); err != nil {
+	if err := a.pendingLog.loadLastRound(); err != nil {
 		return err
 	}
 	log, rounds, err := openSketchLog(options)
 	if err != nil {
 		return err
 	}
-	a.version1Digests, a.averagedDigests, a.sketchLog, a.history = version1, averaged, log, history{rounds: rounds}
+	a.sketchLog, a.history = log, history{rounds: rounds}
 	a.sampleFiles.restoreHistory(&a.history, a.maxHistorySamples)
 	lacksSketches := slices.ContainsFunc(a.listRetainedFiles(), func(name string) bool { return strings.HasPrefix(name, segmentPrefix) })
 	if err := a.sampleFiles.restoreState(&a.history, lacksSketches); err != nil {
 		options.Logger.Warn("ignoring an audit history file", "name", stateFileName, "error", err)
 	}
-	a.signDigests.loadedWidth, a.isIncomplete = 0, len(a.listRetainedFiles()) > 0
+	a.isIncomplete = len(a.listRetainedFiles()) > 0
 	return nil
 }
 
@@ -115,8 +112,7 @@ func (a *Auditor) reloadIncompleteHistory() {
 		_, err := store.ReadWholeFile(options.FS, path.Join(options.Directory, name))
 		return err != nil
 	}
-	unsavedCount := len(a.sketchLog.unsaved) + len(a.averagedDigests.unsaved) + len(a.signDigests.unsaved)
-	if !a.isIncomplete || unsavedCount > 0 || slices.ContainsFunc(a.listRetainedFiles(), isUnreadable) {
+	if !a.isIncomplete || len(a.sketchLog.unsaved) > 0 || slices.ContainsFunc(a.listRetainedFiles(), isUnreadable) {
 		return
 	}
 	if err := errors.Join(a.Close(), a.loadHistory()); err != nil {
@@ -126,7 +122,7 @@ func (a *Auditor) reloadIncompleteHistory() {
 
 // Close closes the history files. The next Round.Close opens them again, and first writes what has failed before.
 func (a *Auditor) Close() error {
-	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.averagedDigests.log), closeLog(&a.signDigests.log), closeLog(&a.pendingDigests.log))
+	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.pendingLog.log))
 }
 
 // RoundOptions configures OpenRound.
@@ -161,12 +157,8 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.reloadIncompleteHistory()
-	a.commitDigestsBefore(r.number)
 	a.restorePendingRound(r, options.RollbackRound)
 	r.history = a.history.selectFor(r, options.RollbackRound)
-	isNewWidth := layout.Width != a.signDigests.loadedWidth
-	r.otherWidthDigests = a.signDigests.loadOtherWidths(layout.Width)
-	a.isIncomplete = a.isIncomplete || isNewWidth && len(a.listRetainedFiles()) > 0
 	return r
 }
 

@@ -1,10 +1,6 @@
 package audit
 
-import (
-	"math"
-
-	"github.com/jinhollow/jinhollow/internal/fingerprint"
-)
+import "math"
 
 const (
 	// Two updates are near-identical if their cosine is above identicalCosine, or above minCopyCosine while their
@@ -33,8 +29,8 @@ const (
 // checkIdentical refuses an update with the values of an approved one. Equal fingerprints do not prove that: a lab can give
 // its own update the fingerprint of a header that it has seen. The digests depend on sealed values.
 func (r *Round) checkIdentical(e *entry) *Refusal {
-	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.digest == 0 {
-		return nil // Zero updates are judged by their norm.
+	if e.digest == 0 {
+		return nil // The table accepts one update per value digest in any case.
 	}
 	for _, other := range r.approved {
 		if other.digest == e.digest && other.getFingerprint() == e.getFingerprint() && other.header.Participant != e.header.Participant {

@@ -1,19 +1,15 @@
 package audit
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
@@ -48,26 +44,12 @@ func TestMissingTableIsReadOnceItIsRepaired(t *testing.T) {
 	f.runRound(append(accepted[:1], f.generateUpdates()[1:]...), map[int]Reason{0: ReasonExactReplay})
 }
 
-func TestDigestsOfVersion1StillRefuseReplays(t *testing.T) {
-	f := newFixture(t, 7)
-	updates := f.generateUpdates()
-	_, pieces := f.encodeUpdate(0, updates[0])
-	digest := sha256.Sum256(slices.Concat(f.auditor.secret[:], pieces[1][:f.layout.GetBlockCount(1)/codec.GroupBlocks*f.layout.GroupBytes()]))
-	log, err := store.OpenLog(f.fileSystem, "audit/"+digestLogName, nil)
-	f.requireNoError(err)
-	_, err = log.Append(append(append(signing.Message{1}.Uint64(9), 1).Uint32(1), digest[:8]...))
-	f.requireNoError(err)
-	f.requireNoError(log.Sync())
-	f.restartAuditor()
-	f.runRound(updates, map[int]Reason{0: ReasonExactReplay})
-}
-
 func TestNoisyReplaysAreRefusedAfterRestart(t *testing.T) {
 	f := newFixture(t, 10)
 	f.config.Settings.Audit.SketchRounds = 8
 	f.round = segmentRounds - 2
 	history := f.runRounds(segmentRounds+6, f.generateGaussianUpdates)
-	expectedNames := []string{digestLogName}
+	var expectedNames []string
 	for round := f.round - 8; round <= f.round; round++ {
 		expectedNames = append(expectedNames, formatSampleFileName(round))
 	}
@@ -296,23 +278,11 @@ func FuzzHistoryRecords(f *testing.F) {
 		if pending, err := decodePendingSample(data); err == nil && len(encodePendingSample(pending)) != len(data) {
 			t.Errorf("the pending sample %x encodes to %x", data, encodePendingSample(pending))
 		}
-		if (&averagedDigests{rounds: map[uint64]uint64{}}).addRecord(data) == nil && (len(data)-13)%8 != 0 {
-			t.Errorf("a record of averaged digests of %d bytes was accepted", len(data))
-		}
 		if record := (roundRecord{sources: make([]source, 1)}); decodeSamples(data, &record) == nil && len(encodeSamples(record)) != len(data) {
 			t.Errorf("the samples %x encode to %x", data, encodeSamples(record))
 		}
 		if state := (history{}); decodeState(data, &state) == nil && len(encodeState(state)) > len(data) {
 			t.Errorf("the state %x encodes to %x", data, encodeState(state))
-		}
-		// A sign record shares the log of version1Digests, which must ignore it.
-		var digests version1Digests
-		if err := digests.addRecord(data); bytes.HasPrefix(data, []byte{signRecordVersion}) {
-			if err != nil || digests.stripe != 0 || len(digests.digests.runs) != 0 {
-				t.Errorf("the sign record %x gives %+v and error %v, expected no effect", data, digests, err)
-			}
-		} else if err == nil && (len(data)-14)%8 != 0 {
-			t.Errorf("a digest record of %d bytes was accepted", len(data))
 		}
 		if record, err := decodeRoundRecord(data); err == nil && !slices.Equal(encodeRoundRecord(record), data) {
 			t.Errorf("%x encodes to %x", data, encodeRoundRecord(record))

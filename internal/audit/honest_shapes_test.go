@@ -142,9 +142,8 @@ func TestUpdatesThatAPenaltyDominatesAreNoCopies(t *testing.T) {
 
 func TestCheckThatRefusesOverAThirdOfTheWeightIsWaived(t *testing.T) {
 	for reason, forge := range map[Reason]func(f *fixture, update, previous []float32) []float32{
-		ReasonNormTooLarge: func(_ *fixture, update, _ []float32) []float32 { return combineVectors(50, update, 0, nil) },
-		ReasonNoSignal:     func(f *fixture, _, _ []float32) []float32 { return f.generateNoise() },
-		ReasonReplay:       func(f *fixture, _, previous []float32) []float32 { return f.addNoise(f.roundUpdate(previous), 0.1) },
+		ReasonNoSignal: func(f *fixture, _, _ []float32) []float32 { return f.generateNoise() },
+		ReasonReplay:   func(f *fixture, _, previous []float32) []float32 { return f.addNoise(f.roundUpdate(previous), 0.1) },
 	} {
 		for count, isRefused := range map[int]bool{6: true, 7: false} {
 			f, expected := newFixture(t, 20), map[int]Reason{}
@@ -179,9 +178,9 @@ func TestChecksThatTogetherPreventAStepAreWaived(t *testing.T) {
 		f.config.Settings.Audit.BehaviorChecks = false
 		last, updates := f.runHonestRounds(4)[3], f.generateUpdates()
 		for lab := range 2 {
-			updates[lab], updates[2+lab] = f.addNoise(f.roundUpdate(last[lab]), 0.1), combineVectors(50, updates[2+lab], 0, nil)
+			updates[lab], updates[2+lab] = f.addNoise(f.roundUpdate(last[lab]), 0.1), replaceStripe(replaceStripe(updates[2+lab], 0, make([]float32, len(last[0]))), 1, make([]float32, len(last[0])))
 			if isRefused {
-				expected[lab], expected[2+lab] = ReasonReplay, ReasonNormTooLarge
+				expected[lab], expected[2+lab] = ReasonReplay, ReasonNormTooSmall
 			}
 		}
 		f.runRound(updates[:publisherCount], expected)
@@ -268,21 +267,6 @@ func TestEpochsAreNoReplaysAfterAMissedRound(t *testing.T) {
 			f.runRound(updates[:3], map[int]Reason{0: ReasonReplay})
 			f.runRound(generateUpdates()[:3], nil)
 		})
-	}
-}
-
-func TestNormLimitGrowsInProportionToTheCarriedRounds(t *testing.T) {
-	for factor, expected := range map[float32]map[int]Reason{1: nil, 5: {0: ReasonNormTooLarge}} {
-		f := newFixture(t, 7)
-		f.runRounds(3, f.generateGaussianUpdates)
-		gradient, carried := f.generateNoise(), []float32(nil)
-		for range 8 {
-			carried = combineVectors(8, f.addNoise(gradient, 0.5), 1, carried)
-			f.runRound([][]float32{carried, f.generateNoise()}, nil)
-		}
-		updates := f.generateGaussianUpdates()
-		updates[0] = combineVectors(8, f.addNoise(gradient, 0.5), factor, carried)
-		f.runRound(updates, expected)
 	}
 }
 

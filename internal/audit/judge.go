@@ -3,15 +3,11 @@ package audit
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 )
 
 const (
-	// MaxNormRatio is above the effect of 16 times the steps. The aggregate bounds the influence of any norm.
-	MaxNormRatio = 32
-
 	// minNoveltyShare is the lower bound of an update's novelty, relative to the square of the typical one: honest
 	// updates spread further the more of them is public.
 	minNoveltyShare = 0.72
@@ -65,12 +61,6 @@ func (r *Round) checkValues(e *entry) *Refusal {
 	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.auditStripeSquareSum == 0 && r.population.isMostlyNonzero {
 		return &Refusal{Reason: ReasonNormTooSmall}
 	}
-	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.digest == 0 && r.population.hasDenseAverages {
-		return &Refusal{Reason: ReasonNormTooSmall}
-	}
-	if (r.auditor.averagedDigests.containsBefore(r.number, e.digest) || r.repeatsOtherWidth(e)) && !r.isValidRepeat(e.header) {
-		return &Refusal{Reason: ReasonExactReplay}
-	}
 	return r.checkIdentical(e)
 }
 
@@ -102,11 +92,6 @@ func (r *Round) checkNorm(e *entry) *Refusal {
 	// Where updates are sparse, an honest one may be zero on the audit stripes only.
 	if e.auditStripeSquareSum == 0 && r.population.isMostlyDense {
 		return &Refusal{Reason: ReasonNormTooSmall}
-	}
-	// Each carried update adds one round of the lab's steps, which may have MaxNormRatio times the typical norm.
-	if ratio, limit := r.population.getNormRatio(e), float64(MaxNormRatio*(1+e.carriedCount)); ratio > limit {
-		auditStripe := slices.Min(slices.Collect(r.sampler.auditStripes.All()))
-		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: float32(limit)}
 	}
 	return nil
 }

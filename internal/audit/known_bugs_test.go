@@ -1,10 +1,13 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Three labs have another language. Their updates oppose the others', and enlarge the weights less.
@@ -169,5 +172,16 @@ func TestRepeatedSubtractionOfALabWithRareDataIsRefused(t *testing.T) {
 			t.Errorf("%d of %d forged updates are approved, and %d updates of lab 0 are refused as replay, expected 0 and 0",
 				approvedCount, attackRoundCount*attackerCount, replayCount)
 		}
+	})
+}
+
+// A payload hash of protocol version 1 has no fingerprint. See journal/bugs/bug-version-1-update-paid-again.md.
+func TestReplayOfVersion1IsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, `refusals are map\[\], expected map\[0:exact_replay\]`, func(t *testing.T) {
+		f := newFixture(t, 7)
+		updates := f.generateUpdates()
+		_, pieces := f.encodeUpdate(0, updates[0])
+		f.round, f.tables[1] = 1, certificate.Table{{Kind: certificate.Accept, PayloadHash: signing.Sum(slices.Concat(pieces...))}}
+		f.runRound(updates, map[int]Reason{0: ReasonExactReplay})
 	})
 }

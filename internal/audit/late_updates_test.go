@@ -37,12 +37,12 @@ func TestLateUpdateWaivesACheckForEarlierUpdates(t *testing.T) {
 	}
 }
 
-func TestOversizedUpdateIsRefusedWithAnyNumberOfLateUpdates(t *testing.T) {
+func TestZeroUpdateIsRefusedWithAnyNumberOfLateUpdates(t *testing.T) {
 	for earlyCount := range 11 {
 		f := newFixture(t, 10)
 		updates := f.generateUpdates()
-		updates[0] = combineVectors(1024, updates[0], 0, nil)
-		f.requireVerdictsWithLateUpdates(updates, earlyCount, map[int]Reason{0: ReasonNormTooLarge})
+		updates[0] = combineVectors(0, updates[0], 0, nil)
+		f.requireVerdictsWithLateUpdates(updates, earlyCount, map[int]Reason{0: ReasonNormTooSmall})
 	}
 }
 

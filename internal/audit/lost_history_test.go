@@ -29,6 +29,26 @@ func TestTemporaryReadErrorAtTheStartLosesNoExclusion(t *testing.T) {
 	}
 }
 
+func TestTemporaryReadErrorAtTheStartLosesNoSketchOrSample(t *testing.T) {
+	f, isFailing := newFixture(t, 7), true
+	history := f.runHonestRounds(3)
+	options := f.auditor.sampleFiles.options
+	options.FS = disk.FailReads(f.fileSystem, func(string, int64, int64) bool { return isFailing })
+	var err error
+	f.auditor, err = Open(options)
+	f.requireNoError(err)
+	f.runHonestRounds(1)
+	isFailing = false
+	updates := f.generateUpdates()
+	updates[1] = f.addNoise(history[1][1], 0.1)
+	f.runRound(updates, map[int]Reason{1: ReasonReplay})
+	for index, record := range f.auditor.history.rounds {
+		if record.round != uint64(index+1) || !record.hasSamples() {
+			t.Errorf("record %d has round %d and hasSamples %t, expected %d and true", index, record.round, record.hasSamples(), index+1)
+		}
+	}
+}
+
 // interruptions end a round after its approvals and without Round.Close, and apply it.
 var interruptions = map[string]func(f *fixture, round *testRound){
 	"restart in the next round": func(f *fixture, round *testRound) {

@@ -69,7 +69,7 @@ func decodePendingSample(data []byte) (pendingSample, error) {
 }
 
 // insertSample keeps the first sample of each participant in the newest round, and reports whether pending is one of those.
-func (p *pendingDigests) insertSample(pending pendingSample) bool {
+func (p *pendingLog) insertSample(pending pendingSample) bool {
 	p.samples = slices.DeleteFunc(p.samples, func(other pendingSample) bool { return other.round < pending.round })
 	if slices.ContainsFunc(p.samples, func(other pendingSample) bool {
 		return other.round > pending.round || other.participant == pending.participant && other.samplerID == pending.samplerID
@@ -80,10 +80,10 @@ func (p *pendingDigests) insertSample(pending pendingSample) bool {
 	return true
 }
 
-// addPendingSamples requires r.mutex and Auditor.mutex. It precedes addPendingDigests, which advances r.pendingCount.
+// addPendingSamples requires r.mutex and Auditor.mutex.
 func (r *Round) addPendingSamples() {
 	addSample := func(participant genesis.Participant, pieces []pieceStatistics, samples ...sample) {
-		pending := &r.auditor.pendingDigests
+		pending := &r.auditor.pendingLog
 		if added := (pendingSample{r.number, r.sampler.id, participant, samples, pieces}); pending.insertSample(added) {
 			pending.unsaved = append(pending.unsaved, encodePendingSample(added))
 		}
@@ -92,11 +92,12 @@ func (r *Round) addPendingSamples() {
 	for _, e := range r.measured[r.pendingCount:] {
 		addSample(e.header.Participant, slices.Clone(e.pieces), e.sample)
 	}
+	r.pendingCount = len(r.measured)
 }
 
 // restoreEntries measures the pending samples of r whose labs r has not measured. It requires r.mutex and Auditor.mutex.
 func (r *Round) restoreEntries() {
-	for _, pending := range r.auditor.pendingDigests.samples {
+	for _, pending := range r.auditor.pendingLog.samples {
 		isMeasured := func(e *entry) bool { return e.header.Participant == pending.participant }
 		if pending.round == r.number && pending.participant != momentumParticipant && !slices.ContainsFunc(r.measured, isMeasured) {
 			e := &entry{
@@ -112,7 +113,7 @@ func (r *Round) restoreEntries() {
 // restorePendingRound adds an earlier round that has ended without Round.Close to the history, and keeps only the pending samples
 // of next. It requires a.mutex.
 func (a *Auditor) restorePendingRound(next *Round, rollbackRound uint64) {
-	pending := &a.pendingDigests
+	pending := &a.pendingLog
 	pending.samples = slices.DeleteFunc(pending.samples, func(other pendingSample) bool {
 		return other.samplerID != next.sampler.id || other.round > next.number ||
 			slices.ContainsFunc(other.samples, func(values sample) bool { return len(values) != len(next.weights) })

@@ -20,8 +20,9 @@ const (
 	minPieceSampleBlocks = 8
 	// maxPieceNormRatio bounds a piece's norm, relative to the median of the update's pieces.
 	maxPieceNormRatio = 6
-	// MaxNormRatio is the bound instead, if the piece sample's median block is at most maxConcentratedScaleRatio times that
-	// of the other pieces. The excess then lies in few blocks, such as those of a bias, which the aggregate clips.
+	// maxConcentratedNormRatio is the bound instead, if the piece sample's median block is at most maxConcentratedScaleRatio
+	// times that of the other pieces. The excess then lies in few blocks, such as those of a bias, which the aggregate clips.
+	maxConcentratedNormRatio  = 32
 	maxConcentratedScaleRatio = 2
 	// The cosines of a piece may differ from their median over the update's pieces by minCosineGap, plus
 	// cosineGapNoise divided by the square root of the piece sample's block count.
@@ -165,7 +166,7 @@ func (r *Round) checkEvenness(e *entry, getReference func(stripe uint8) stripeRe
 	for _, piece := range e.pieces {
 		reference, normLimit := getReference(piece.stripe), float32(maxPieceNormRatio)
 		if piece.scaleRatio <= maxConcentratedScaleRatio {
-			normLimit = MaxNormRatio
+			normLimit = maxConcentratedNormRatio
 		}
 		normLimit = max(normLimit, maxSharedNormRatio*reference.normRatio)
 		gap := float32(minCosineGap + cosineGapNoise/math.Sqrt(float64(piece.blockCount)))

@@ -46,8 +46,6 @@ type population struct {
 	nearestAngle                                  float64
 	// isMostlyNonzero reports that the typical update is not zero, and isMostlyDense that its sample is large enough for statistics.
 	isMostlyNonzero, isMostlyDense bool
-	// hasDenseAverages reports that the typical update has no trained values, and dense averaged ones.
-	hasDenseAverages bool
 	// hasSignal and hasEarlierSignal report that each set of references can tell training from noise.
 	hasSignal, hasEarlierSignal bool
 	// isRewindRare reports that no more labs repeat an old source than can be attackers.
@@ -133,10 +131,8 @@ func (r *Round) measurePopulation() *population {
 	nonzero := ranking{published.selectLabs(func(e *entry) bool { return e.auditStripeSquareSum > 0 }).labs, published.attackerBound}
 	labs := ranking{published.selectLabs(func(e *entry) bool { return !e.isZero }).labs, published.attackerBound}
 	p := &population{entryCount: len(r.measured)}
-	p.isMostlyNonzero = published.findLowerTypical(func(e *entry) float64 { return e.auditStripeSquareSum }) > 0
+	p.isMostlyNonzero = published.findLowerTypical(func(e *entry) float64 { return e.auditStripeSquareSum + float64(e.getFingerprint().Uint64()) }) > 0
 	p.isMostlyDense = published.findLowerTypical(func(e *entry) float64 { return float64(e.blockCount) }) >= minSampleBlockCount
-	denseWeight := sumWeights(published.selectLabs(func(e *entry) bool { return e.averagedBlocks.isDense() }).labs)
-	p.hasDenseAverages = denseWeight > max(published.attackerBound, sumWeights(published.labs)/2)
 
 	p.peers, p.minPeerWeight = r.drawPeers(labs.labs)
 	p.references = r.newReferences(p.peers, p.minPeerWeight)

@@ -48,12 +48,11 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 	ReasonStaleBase: {"stale_base", "the header names another base model than the previous round's",
 		"Train from the model of the previous round."},
 	ReasonNormTooLarge: {"norm_too_large", "the norm of stripe %[1]d is %.3[2]g times the reference norm, and the maximum is %.3[3]g",
-		"Publish base minus trained weights, unscaled, and use the recipe's learning rate and step count."},
+		"Train all parameters with the recipe's optimizer, and publish base minus trained weights, unedited."},
 	ReasonNormTooSmall: {"norm_too_small", "the update is zero in the audited stripes, and most other labs' updates are not",
 		"Take at least one optimizer step, with a learning rate that changes the weights."},
 	ReasonExactReplay: {"exact_replay", "the values repeat an update of an earlier round",
-		"Train from the current model in every round, with a random seed or batches that depend on the round number. " +
-			"Under protocol version 3, that also holds after a rollback or a round that did not move the model."},
+		"Train from the current model in every round, with a random seed or batches that depend on the round number."},
 	ReasonReplay: {"replay", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
 		"Train from the current model in every round, on new batches, and shuffle the data anew for every epoch. " +
 			"If most of the model is a vocabulary or an embedding, take about as many steps per round as the other labs."},

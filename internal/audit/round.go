@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync"
 
@@ -34,8 +33,6 @@ type Round struct {
 	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
 	momentumError  sample
 	momentumSketch sketch
-	// otherWidthDigests is the result of signDigests.loadOtherWidths.
-	otherWidthDigests []uint64
 
 	mutex   sync.Mutex // Guards the fields below and the entries.
 	entries map[entryKey]*entry
@@ -51,7 +48,7 @@ type Round struct {
 	// waivedChecks holds the checks that would refuse an honest lab in this round.
 	waivedChecks map[Reason]bool
 	isClosed     bool
-	// pendingCount is the number of entries of measured that addPendingDigests has taken.
+	// pendingCount is the number of entries of measured that addPendingSamples has taken.
 	pendingCount int
 }
 
@@ -72,13 +69,8 @@ type entry struct {
 	// sample and auditStripeSquareSum cover the audit pieces that have arrived.
 	sample               sample
 	auditStripeSquareSum float64
-	// digest is the sum of their norms. With the fingerprint 0, it also includes a private hash of their averaged values.
+	// digest is the sum of their norms.
 	digest uint64
-	// averagedBlocks covers the audit pieces of an update with the fingerprint 0.
-	averagedBlocks blockCounts
-	// signs is the sum of fingerprint.ComputeSigns over the audit pieces, which have nonzeroBlockCount nonzero trained blocks.
-	signs             uint64
-	nonzeroBlockCount int
 	// isUneven reports that the entry is in Round.uneven.
 	isUneven bool
 	// sparsePieces holds the nonzero pieces with too few nonzero blocks to judge. Only the norm of the audit pieces bounds them.
@@ -107,21 +99,10 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	if err != nil {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonMalformed, Stripe: stripe}) })
 	}
-	// The fingerprint 0 is that of all updates without trained values, but a lab can also choose it.
+	// The fingerprint 0 is that of a zero update, but a lab can also choose it.
 	hasZeroFingerprint := fingerprint.FromPayloadHash(header.PayloadHash) == fingerprint.Fingerprint{}
-	if norm > 0 && !r.isValidRepeat(header) && (hasZeroFingerprint && r.auditor.acceptedFingerprints.contains(r.number, fingerprint.Fingerprint{}) ||
-		r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.GetTrailerBytes()])) {
+	if norm > 0 && hasZeroFingerprint && !r.isValidRepeat(header) && r.auditor.acceptedFingerprints.contains(r.number, fingerprint.Fingerprint{}) {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
-	}
-	var averagedHash uint64
-	var averagedBlocks blockCounts
-	if hasZeroFingerprint && r.sampler.auditStripes.Contains(stripe) {
-		averagedHash, averagedBlocks = hashAveragedValues(r.auditor.secret, r.layout, stripe, piece)
-	}
-	var signs fingerprint.Fingerprint
-	var nonzeroBlockCount int
-	if r.sampler.auditStripes.Contains(stripe) {
-		signs, nonzeroBlockCount = fingerprint.ComputeSigns(r.layout, stripe, piece)
 	}
 	values := r.sampler.readPiece(stripe, piece)
 	statistics, canJudge := r.measurePiece(header.Participant, stripe, values, norm)
@@ -135,11 +116,7 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 		if r.sampler.auditStripes.Contains(stripe) {
 			r.sampler.copyToAuditStripeSample(e.sample, stripe, values)
 			e.auditStripeSquareSum += float64(norm) * float64(norm)
-			e.digest += norm + averagedHash
-			e.signs += signs.Uint64()
-			e.nonzeroBlockCount += nonzeroBlockCount
-			e.averagedBlocks.total += averagedBlocks.total
-			e.averagedBlocks.nonzero += averagedBlocks.nonzero
+			e.digest += norm
 			if r.sampler.auditStripes&^e.received == 0 {
 				completed = e
 			}
@@ -206,19 +183,17 @@ func (r *Round) Close(table certificate.Table) error {
 	r.isClosed = true
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
-	r.addPendingDigests()
-	r.auditor.commitDigests(r.number, table)
-	if err := errors.Join(r.addToHistory(table), r.auditor.saveCommittedDigests()); err != nil {
+	if err := r.addToHistory(table); err != nil {
 		return err
 	}
-	return r.auditor.pendingDigests.removeLargeLog()
+	return r.auditor.pendingLog.removeLargeLog()
 }
 
 // addToHistory adds the measured and the pending updates to the history, and stores it. It requires r.mutex and Auditor.mutex.
 func (r *Round) addToHistory(table certificate.Table) error {
 	r.restoreEntries()
 	next := r.history.addRound(r, table)
-	r.auditor.history, r.auditor.pendingDigests.samples = next, nil
+	r.auditor.history, r.auditor.pendingLog.samples = next, nil
 	firstUnknownRound := r.number
 	if r.auditor.isIncomplete {
 		firstUnknownRound -= min(r.number, uint64(r.config.Settings.Audit.SketchRounds))

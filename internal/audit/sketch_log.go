@@ -65,7 +65,7 @@ func openSketchLog(options Options) (_ *sketchLog, rounds []roundRecord, _ error
 }
 
 func (l *sketchLog) openSegment(name string, replay func(record []byte) error) error {
-	segment, err := openDigestLog(l.options, name, replay)
+	segment, err := store.SalvageLog(l.options.FS, path.Join(l.options.Directory, name), func(_ int64, record []byte) error { return replay(record) })
 	if err != nil {
 		return err
 	}

@@ -6,23 +6,12 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
 // newLightMajorityFixture has 3 labs of weight 100, followed by lightCount labs that share under a third of the weight.
 func newLightMajorityFixture(t *testing.T, lightCount int) *fixture {
 	weights := append([]int{100, 100, 100}, slices.Repeat([]int{149 / lightCount}, lightCount)...)
 	return newSizedFixture(t, len(weights), 20_480, testStripeCount, weights...)
-}
-
-func TestManyLightLabsDoNotSetTheTypicalNorm(t *testing.T) {
-	f := newLightMajorityFixture(t, 12)
-	updates := f.generateUpdates()
-	for lab := 3; lab < len(updates); lab++ {
-		updates[lab] = combineVectors(0.01, updates[lab], 0, nil)
-	}
-	f.runRound(updates, nil)
 }
 
 func TestManyLightLabsDoNotSetTheDirection(t *testing.T) {
@@ -168,28 +157,6 @@ func TestOnlyDissentersThatAgreeWithEachOtherAreAConflict(t *testing.T) {
 		if limit := f.auditRound(updates).population.conflictLimit; math.IsNaN(limit) == test.expectsConflict {
 			t.Errorf("%+v: the conflict limit is %v", test, limit)
 		}
-	}
-}
-
-func TestHistoryHoldsAcrossChangesOfTheWidth(t *testing.T) {
-	f := newFixture(t, 10)
-	setWidth := func(width codec.Width) {
-		f.config.Settings.UpdateBits = int(width)
-		f.layout = availability.GetCodecLayout(f.config)
-	}
-	setWidth(3)
-	previous := f.runHonestRounds(3)[2]
-	for _, width := range []codec.Width{2, 1, 3, 1, 2, 3} {
-		setWidth(width)
-		updates := f.generateUpdates()
-		updates[0] = previous[5]
-		round := f.auditRound(updates)
-		f.applyRound(round)
-		f.requireNoError(round.Close(f.tables[f.round]))
-		if len(round.refusals) != 1 || round.isApproved[0] {
-			t.Errorf("at width %d the refusals are %v, expected only that of lab 0, which replays an update of the previous width", width, round.refusals)
-		}
-		previous = updates
 	}
 }
 

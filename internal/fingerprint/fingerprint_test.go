@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -87,17 +86,4 @@ func BenchmarkComputePiece(b *testing.B) {
 	for b.Loop() {
 		ComputePiece(layout, 0, pieces[0])
 	}
-}
-
-// See journal/bugs/bug-upload-paid-again-at-another-width.md.
-func TestUploadKeepsItsFingerprintAtAnotherWidth(t *testing.T) {
-	knownbug.ExpectFailure(t, "the same upload has the fingerprints", func(t *testing.T) {
-		values := generateValues(10_001)
-		narrow := codec.NewVectorLayout(len(values), 1)
-		narrow.Width--
-		pieces, _ := narrow.Encode(values)
-		if actual, expected := ComputePiece(narrow, 0, pieces[0]), computeUpdate(t, values, 1); actual != expected {
-			t.Errorf("the same upload has the fingerprints %x and %x", actual, expected)
-		}
-	})
 }

@@ -19,8 +19,8 @@ const (
 	// maxCutoff is so far above any deficit that its factors are nearly full.
 	maxCutoff = 1 << 24
 
-	// An effect may fall short by a tolerance. It is maxTolerance while the typical lab has no effect, and the scores are
-	// mostly noise, and minTolerance once that has a whole unit.
+	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
+	// mostly noise, and minTolerance once that is a whole unit.
 	minTolerance, maxTolerance = 64, 154
 	// Harm counts the shortfalls beyond it, each of at most one unit, so that two units reach certificate.MaxPaidHarm.
 	scorePerHarm = 2 * unitScore / (certificate.MaxPaidHarm + 1)
@@ -40,17 +40,20 @@ func (s Score) decode() int { return (int(s) - zeroScore) * max(int(s)-zeroScore
 // scoreTable holds the scores of one kind, by participant.
 type scoreTable []Score
 
-// combineScores returns each member's median score of one kind. Faulty labs alone cannot lower it, however few others
-// have measured: it is absent unless over a third of the weight has given it or a lower one.
-func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreTable {
-	scores := make(scoreTable, len(j.Roster))
+// scoreBounds holds each member's scores of one kind at three ranks among the labs that measured it. They are absent unless
+// those have over a third of the weight. Faulty labs cannot lower high below the honest labs' median, nor raise low above all
+// honest scores, or above their median if all labs have measured.
+type scoreBounds struct{ low, median, high scoreTable }
+
+func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
+	scores := scoreBounds{make(scoreTable, len(j.Roster)), make(scoreTable, len(j.Roster)), make(scoreTable, len(j.Roster))}
 	var voters []int
 	for index, trailer := range j.trailers {
 		if !j.IgnoresScores && slices.ContainsFunc(trailer.Scores, func(score byte) bool { return score != 0 }) {
 			voters = append(voters, index)
 		}
 	}
-	for participant := range scores {
+	for participant := range j.Roster {
 		var histogram [256]uint32
 		var totalWeight int
 		for _, index := range voters {
@@ -60,8 +63,13 @@ func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreTable {
 			}
 		}
 		if totalWeight > j.faultyWeight && j.Roster[participant] > 0 {
-			median, _ := findBucket(&histogram, uint32(max(totalWeight/2, j.faultyWeight)))
-			scores[participant] = Score(median)
+			selectScore := func(rank int) Score {
+				score, _ := findBucket(&histogram, uint32(rank))
+				return Score(score)
+			}
+			scores.low[participant] = selectScore(min(j.faultyWeight, totalWeight-1-j.faultyWeight))
+			scores.high[participant] = selectScore((totalWeight + j.faultyWeight) / 2)
+			scores.median[participant] = selectScore(max(totalWeight/2, j.faultyWeight))
 		}
 	}
 	return scores
@@ -107,9 +115,12 @@ func (t scoreTable) computeFactors(roster Roster) []int {
 
 // updateStandings sets j.scores, and j.standings to those that follow previous.
 func (j *stripeJob) updateStandings(previous certificate.Standings) {
-	effects, agreements := j.combineScores(codec.Effect), j.combineScores(codec.Agreement)
-	j.scores = [...]scoreTable{codec.Effect: effects, codec.Agreement: agreements}
-	factors, harms := effects.computeFactors(j.Roster), computeHarms(effects, agreements, j.Roster)
+	var bounds [codec.ScoreKindCount]scoreBounds
+	for kind := range j.scores {
+		bounds[kind] = j.combineScores(codec.ScoreKind(kind))
+		j.scores[kind] = bounds[kind].median
+	}
+	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster), j.computeHarms(bounds)
 	for participant := range j.Roster {
 		standing := previous.Get(genesis.Participant(participant))
 		reputation := min(int(standing.Reputation)+reputationRecovery, certificate.FullReputation) * factors[participant] / certificate.FullReputation
@@ -120,20 +131,34 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 	}
 }
 
-// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
-// update like the typical one should have the typical effect, and an unlike one at least none.
-func computeHarms(effects, agreements scoreTable, roster Roster) []int {
-	var median int
-	if sorted, totalWeight := effects.sortPresent(roster); totalWeight > 0 {
-		median = sorted.Select(totalWeight / 2)
+// findMedian returns the decoded score of the typical lab, or 0.
+func (t scoreTable) findMedian(roster Roster) int {
+	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
+		return sorted.Select(totalWeight / 2)
 	}
-	harms, tolerance := make([]int, len(roster)), maxTolerance-scaleByScore(maxTolerance-minTolerance, median)
-	for participant, effect := range effects {
-		var shortfall int
-		if agreement := agreements[participant]; effect != 0 && agreement != 0 {
-			shortfall = min(median, scaleByScore(median, agreement.decode())) - effect.decode()
+	return 0
+}
+
+// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
+// update like the typical one should have the typical effect, and an unlike one at least none. Every response should be at least 0.
+// Each score is taken at the bound that favours the lab, so false scores hardly raise its harm.
+func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int {
+	effects, agreements, responses := bounds[codec.Effect].high, bounds[codec.Agreement].low, bounds[codec.Response].high
+	typicalEffect, typicalResponse := bounds[codec.Effect].low.findMedian(j.Roster), bounds[codec.Response].low.findMedian(j.Roster)
+	computeExcess := func(shortfall, typical int) int {
+		return shortfall - maxTolerance + scaleByScore(maxTolerance-minTolerance, typical)
+	}
+	harms := make([]int, len(j.Roster))
+	for participant := range harms {
+		var effectShortfall, responseShortfall int
+		if effect, agreement := effects[participant], agreements[participant]; effect != 0 && agreement != 0 {
+			effectShortfall = min(typicalEffect, scaleByScore(typicalEffect, agreement.decode())) - effect.decode()
 		}
-		harms[participant] = min(max(shortfall-tolerance, -unitScore), unitScore) / scorePerHarm
+		if response := responses[participant]; response != 0 {
+			responseShortfall = min(typicalResponse, 0) - response.decode()
+		}
+		excess := max(computeExcess(effectShortfall, typicalEffect), computeExcess(responseShortfall, typicalResponse))
+		harms[participant] = min(max(excess, -unitScore), unitScore) / scorePerHarm
 	}
 	return harms
 }

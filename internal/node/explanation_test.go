@@ -20,7 +20,7 @@ func TestNodeThatCrashedBeforeTheApprovalsExplainsTheRefusal(t *testing.T) {
 		for _, lab := range w.Labs[1:4] {
 			lab.MustPublish(1)
 		}
-		nodetest.Must(crashed.Publish(w.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, 4, 1))))
+		nodetest.Must(crashed.Publish(w.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, 4, 0))))
 		time.Sleep(time.Second)
 		w.Require(crashed.Kill())
 		w.WaitForRound(2)
@@ -29,8 +29,8 @@ func TestNodeThatCrashedBeforeTheApprovalsExplainsTheRefusal(t *testing.T) {
 			w.WaitForRound(round)
 			for _, lab := range []*nodetest.Lab{w.Labs[0], crashed} {
 				report := nodetest.Must(lab.Explain(w.Context, 1, 4))
-				if len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_large" {
-					t.Errorf("after round %d lab %d reports %q, expected norm_too_large", round, lab.Index, report.Summary)
+				if len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_small" {
+					t.Errorf("after round %d lab %d reports %q, expected norm_too_small", round, lab.Index, report.Summary)
 				}
 			}
 		}
@@ -45,7 +45,7 @@ func TestEmptyRecordsOfReplacedDisksHideNoRefusal(t *testing.T) {
 			lab.MustPublish(1)
 		}
 		light := w.Labs[4]
-		nodetest.Must(light.Publish(w.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, 4, 1))))
+		nodetest.Must(light.Publish(w.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, 4, 0))))
 		w.WaitForRound(2)
 		for _, lab := range w.Labs[2:4] {
 			lab.Stop()
@@ -54,8 +54,8 @@ func TestEmptyRecordsOfReplacedDisksHideNoRefusal(t *testing.T) {
 			w.WaitForRound(light.GetStatus().Round + 3)
 		}
 		for range 20 { // Each call asks the full nodes in a random order.
-			if report := nodetest.Must(light.Explain(w.Context, 1, 4)); len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_large" {
-				t.Fatalf("the report is %q, expected norm_too_large", report.Summary)
+			if report := nodetest.Must(light.Explain(w.Context, 1, 4)); len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_small" {
+				t.Fatalf("the report is %q, expected norm_too_small", report.Summary)
 			}
 		}
 	})

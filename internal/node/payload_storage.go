@@ -2,10 +2,8 @@ package node
 
 import (
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
-	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -82,10 +80,7 @@ func (s *storage) openAuditor() (err error) {
 				decision, err := n.chain.GetArchive().GetDecision(round)
 				return decision.Table, err
 			},
-			IsUnapplied: func(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool {
-				_, isFound := n.chain.FindUnappliedUpdate(round, participant, value)
-				return isFound
-			},
+			IsUnapplied: n.chain.IsUnapplied,
 		})
 	}
 	return err

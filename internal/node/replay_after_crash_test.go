@@ -28,7 +28,7 @@ func failWritesAfterDecision(lab *nodetest.Lab, round uint64, decidedCount *atom
 	}
 }
 
-// requireOldUploadRejected publishes a light lab's upload of round 2 again after its sketch has expired. Only the full nodes' digests identify it.
+// requireOldUploadRejected publishes a light lab's upload of round 2 again after its sketch has expired. Only its fingerprint identifies it.
 func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bool) {
 	const originalRound, replayRound = 2, 10
 	options := nodetest.Options{
@@ -90,7 +90,7 @@ func TestReplayIsRejectedAfterACrashBetweenDecisionAndModel(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	for name, kind := range map[string]genesis.TensorKind{"sign digests": genesis.Trained, "averaged digests": genesis.Averaged} {
+	for name, kind := range map[string]genesis.TensorKind{"trained values": genesis.Trained, "averaged values": genesis.Averaged} {
 		t.Run(name+" without a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, false) })
 		t.Run(name+" with a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, true) })
 	}

@@ -18,3 +18,5 @@ A [later fix](bug-crash-loses-sketches.md) keeps the sketches of that round too.
 **Cost.** One fsync per batch of approvals, concurrent with that of the pieces. A restart appends the last round's digests a second time, 4.8 kB at 600 labs.
 
 **Tests.** `TestReplayIsRejectedAfterACrashBetweenDecisionAndModel` fails without the fix, for both kinds of digest. `TestDigestsSurviveAPowerLossBeforeTheRoundCloses` covers a round that is never reopened.
+
+**Since protocol version 5,** the certified tables are the only replay index, so the digest logs and their unit tests are [deleted](../reputation.md#the-audit).

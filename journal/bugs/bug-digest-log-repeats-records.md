@@ -10,3 +10,5 @@ With a failure in every round, each round wrote one record more, and the file gr
 **Fix.** Reopening the log makes its records durable, so those are no longer unsaved.
 
 **Test.** `TestFailedSavesStoreEachDigestRecordOnce` stored 307 records instead of 30.
+
+**Since protocol version 5,** the certified tables are the only replay index, so the digest logs and their unit tests are [deleted](../reputation.md#the-audit).

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** The bound grows by 32 typical norms per carried round. So a lab that continues its accepted update through unmoved rounds can be paid for a larger one. The aggregate still clips it.
 
 **Test.** `TestNormLimitGrowsInProportionToTheCarriedRounds`.
+
+**Since protocol version 5,** no check bounds an update's norm by the other labs', so the limit and its test are [deleted](../reputation.md#the-audit).

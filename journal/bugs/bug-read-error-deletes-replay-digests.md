@@ -12,3 +12,5 @@ Status: fixed
 Until then an [upload at another width](bug-upload-paid-again-at-another-width.md) can still pass its audit.
 
 **Test.** `TestTemporaryReadErrorLosesNoDigestRecord`.
+
+**Since protocol version 5,** the certified tables are the only replay index, so the digest logs and their unit tests are [deleted](../reputation.md#the-audit).

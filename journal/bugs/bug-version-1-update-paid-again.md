@@ -29,4 +29,6 @@ So no node can recognize an update whose sketch had expired before the upgrade. 
 
 **Bound.** Each old update is paid at most once more, because its new fingerprint is then in a certified table. A noisy replay older than `sketch_rounds` [earns the same](../../docs/threat-model.md#what-is-not-detected) in any version.
 
-**Test.** `TestReplayOfVersion1IsRefusedWithUnalignedTensors` is expected to fail. `TestReplayOfVersion1IsRefusedWithAlignedTensors` is its control.
+**Since protocol version 5,** the digest log of version 1 is [deleted](../reputation.md#the-audit), with its tests, so this holds for every update of release 0.2.0. The bound is the same.
+
+**Test.** `TestReplayOfVersion1IsRefused` is expected to fail.

@@ -10,12 +10,17 @@ from torch import distributed, nn
 from torch.distributed import fsdp
 
 import jinhollow
+from jinhollow import probe
 from jinhollow.tensors import is_sharded
+
+# On an overloaded host the node may take longer than a lab waits for it.
+TIMEOUT_SECONDS = 120.0
 
 
 def record_probe(mode: str) -> tuple[torch.Tensor, torch.Tensor] | None:
     """Return on rank 0 the probe of round 1, and the first gradients of the rounds 1 and 2 on its sample."""
     distributed.init_process_group("gloo")
+    probe._TIMEOUT_SECONDS = TIMEOUT_SECONDS
     model, probes, gradients = create_model(), {}, []
     names = dict(model.named_parameters()).keys()
     if mode == "ddp":
@@ -62,7 +67,10 @@ def test_probe_has_the_gradients_of_all_ranks(start_network: StartNetwork, tmp_p
     assert torch.equal(actual, expected.bfloat16().float())
 
 
-def test_lab_that_ascends_loses_its_credit_and_one_without_a_probe_does_not(start_network: StartNetwork) -> None:
+def test_lab_that_ascends_loses_its_credit_and_one_without_a_probe_does_not(
+    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(probe, "_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     nodes, round_count = start_network(create_model(), lab_count=5), 6
 
     def train(client: jinhollow.Client, seed: int) -> None:

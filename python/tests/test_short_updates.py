@@ -119,7 +119,6 @@ def test_upload_that_outlasts_its_round_is_cancelled(
         next(iterators[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: small closing updates set the norm limit")
 def test_complete_update_is_accepted_beside_jobs_of_one_step(start_network: StartNetwork) -> None:
     def train_lab(client: jinhollow.Client, index: int) -> jinhollow.Lab:
         job = Job(index, torch.optim.SGD)

@@ -34,7 +34,7 @@ Endorsed, at least in part, by 3 of 10 full nodes (0-1,9).
 Stripes without enough endorsements (0,2-3).
 Refused as norm_too_large by 3 (3-4,6): the norm of stripe 2 is 50 times the reference norm, and the maximum is 5.
 Refused as unknown by 1 (2): the refusal could not be decoded.
-What to change: Publish base minus trained weights, unscaled, and use the recipe's learning rate and step count.
+What to change: Train all parameters with the recipe's optimizer, and publish base minus trained weights, unedited.
 The endorsements and refusals are full node 4's record and are not certified.`
 	if report.Summary != expected {
 		t.Errorf("summary is\n%s\nexpected\n%s", report.Summary, expected)

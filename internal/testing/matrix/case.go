@@ -75,9 +75,9 @@ type Defense string
 
 // The defenses.
 const (
-	// DefenseOff accepts every update that can be decoded.
+	// DefenseOff accepts every update that can be decoded. The scores still apply.
 	DefenseOff Defense = "off"
-	// DefenseBasic is the audit without its behavior checks.
+	// DefenseBasic is the audit without its behavior checks, and ignores all scores.
 	DefenseBasic Defense = "basic"
 	// DefenseFull is the audit with the default settings.
 	DefenseFull Defense = "full"

@@ -32,13 +32,15 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 	parallel.ForEach(len(a.rounds), func(node int) { a.auditPrimaryStripes(node, submissions) })
 
 	table := make(certificate.Table, n.options.LabCount)
+	var accepted []certificate.Header
 	// A substitute's verdict depends on the pieces that it has received before, so the order is fixed.
 	for _, update := range submissions {
 		table[update.header.Participant].Kind = certificate.Rejected
 		if a.isAccepted(update) {
-			table[update.header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: update.header.PayloadHash}
+			accepted = append(accepted, update.header)
 		}
 	}
+	certificate.RoundContext{Config: n.config, Round: n.round, Seed: n.state.GetHash()}.SetAccepts(table, accepted)
 	errs := make([]error, len(a.rounds))
 	parallel.ForEach(len(a.rounds), func(node int) { errs[node] = a.rounds[node].Close(table) })
 	return table, errors.Join(errs...)

@@ -57,6 +57,14 @@ func TestLabelFlippersWithAThirdOfTheWeightAreExcludedOnceTheyConflict(t *testin
 	}
 }
 
+func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
+	options := testOptions
+	options.Attacks = []string{"scale:factor=1000"}
+	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted < 0.9 || result.ExcessLoss > 0.01 || result.WorstLabPaid < 1 {
+		t.Errorf("%.2f of the scaled updates are accepted, at %.3f nats, and %.2f of the worst lab's are paid", result.ForgedAccepted, result.ExcessLoss, result.WorstLabPaid)
+	}
+}
+
 func TestScaledSignFlipIsNotTakenAsRareData(t *testing.T) {
 	options := testOptions
 	options.Attacks, options.Seeds, options.Censor = []string{"sign_flip:factor=4"}, []uint64{3}, false
@@ -123,12 +131,13 @@ func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 
 func TestReportShowsTheDamageWithoutAudit(t *testing.T) {
 	options := testOptions
-	options.Attacks, options.Defenses = []string{"inner_product"}, []Defense{DefenseOff, DefenseFull}
+	options.Attacks, options.Defenses = []string{"sign_flip"}, []Defense{DefenseOff, DefenseFull}
+	options.Scoring = ScoringOff
 	report := runMatrix(t, options)
 	if off, full := report.Results[1], report.Results[2]; off.ExcessLoss < 0.1 || full.ExcessLoss > off.ExcessLoss/2 {
 		t.Errorf("excess loss is %.3f without the audit and %.3f with it", off.ExcessLoss, full.ExcessLoss)
 	}
-	if table := report.FormatTable(); !strings.Contains(table, "| `inner_product` | +0.") {
+	if table := report.FormatTable(); !strings.Contains(table, "| `sign_flip` | +0.") {
 		t.Errorf("the table lacks the attack's row:\n%s", table)
 	}
 	plot := report.RenderPlots()["loss-non-iid-early.svg"]

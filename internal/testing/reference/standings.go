@@ -19,7 +19,7 @@ func (m *Model) GetStanding(participant int) Standing {
 // getTrailer returns the bytes of an update's piece from its scores on.
 func (r Round) getTrailer(update, stripe int) []byte {
 	piece := r.Updates[update].Pieces[stripe]
-	return piece[len(piece)-8-2*len(r.Weights):]
+	return piece[len(piece)-8-3*len(r.Weights):]
 }
 
 // repeatByWeight returns values in ascending order, with each repeated as often as its weight says.
@@ -31,8 +31,22 @@ func repeatByWeight(values map[int]int64, weights []int) (sorted []int64) {
 	return sorted
 }
 
+// The ranks at which the scores of a lab are taken.
+func getMedianRank(totalWeight, faultyWeight int64) int64 { return max(totalWeight/2, faultyWeight) }
+func getHighRank(totalWeight, faultyWeight int64) int64   { return (totalWeight + faultyWeight) / 2 }
+func getLowRank(totalWeight, faultyWeight int64) int64 {
+	return min(faultyWeight, totalWeight-1-faultyWeight)
+}
+
+func findMedian(values map[int]int64, weights []int) int64 {
+	if sorted := repeatByWeight(values, weights); len(sorted) > 0 {
+		return sorted[len(sorted)/2]
+	}
+	return 0
+}
+
 // combineScores returns the byte of each member that has a combined score of one kind.
-func (r Round) combineScores(stripe, kind int) map[int]int64 {
+func (r Round) combineScores(stripe, kind int, getRank func(totalWeight, faultyWeight int64) int64) map[int]int64 {
 	combined := map[int]int64{}
 	if !r.Settings.Audit.BehaviorChecks {
 		return nil
@@ -41,13 +55,13 @@ func (r Round) combineScores(stripe, kind int) map[int]int64 {
 		var scoreWeights [256]int64
 		var totalWeight int64
 		for update := range r.Updates {
-			if score := r.getTrailer(update, stripe)[2*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
+			if score := r.getTrailer(update, stripe)[3*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
 				scoreWeights[score] += r.getWeight(update)
 				totalWeight += r.getWeight(update)
 			}
 		}
-		for score, reached := 1, int64(0); score < 256 && weight > 0; score++ {
-			if reached += scoreWeights[score]; reached > max(totalWeight/2, r.getFaultyWeight()) {
+		for score, reached := 1, int64(0); score < 256 && weight > 0 && totalWeight > r.getFaultyWeight(); score++ {
+			if reached += scoreWeights[score]; reached > getRank(totalWeight, r.getFaultyWeight()) {
 				combined[participant] = int64(score)
 				break
 			}
@@ -64,14 +78,18 @@ func decodeScores(scores map[int]int64) map[int]int64 {
 	return values
 }
 
-// computeStandings returns the standings that one stripe gives, and the last four bytes of each member's record.
+// computeStandings returns the standings that one stripe gives, and the last five bytes of each member's record.
 func (m *Model) computeStandings(round Round, stripe int) (standings []Standing, records [][]byte) {
-	effectBytes, agreementBytes := round.combineScores(stripe, 0), round.combineScores(stripe, 1)
-	effects, agreements := decodeScores(effectBytes), decodeScores(agreementBytes)
-	var median, target int64
+	effectBytes, agreementBytes := round.combineScores(stripe, 0, getMedianRank), round.combineScores(stripe, 1, getMedianRank)
+	responseBytes, effects := round.combineScores(stripe, 2, getMedianRank), decodeScores(effectBytes)
+	highEffects, responses := decodeScores(round.combineScores(stripe, 0, getHighRank)), decodeScores(round.combineScores(stripe, 2, getHighRank))
+	agreements := decodeScores(round.combineScores(stripe, 1, getLowRank))
+	median := findMedian(decodeScores(round.combineScores(stripe, 0, getLowRank)), round.Weights)
+	medianResponse := findMedian(decodeScores(round.combineScores(stripe, 2, getLowRank)), round.Weights)
+	var target int64
+	computeTolerance := func(median int64) int64 { return 154 - 90*min(max(median, 0), 256)/256 }
 	if sorted, faultyWeight := repeatByWeight(effects, round.Weights), int(round.getFaultyWeight()); len(sorted) > 0 {
-		median = sorted[len(sorted)/2]
-		target = min(2*median/3, sorted[max(min(faultyWeight, len(sorted)-1-faultyWeight), 0)])
+		target = min(2*sorted[len(sorted)/2]/3, sorted[max(min(faultyWeight, len(sorted)-1-faultyWeight), 0)])
 	}
 	computeFactor := func(effect, cutoff int64) int64 { return 255 - 255*min(max(target-effect, 0), cutoff)/cutoff }
 	cutoff := int64(sort.Search(1<<24, func(index int) bool {
@@ -84,17 +102,21 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 	for participant := range round.Weights {
 		standing := m.GetStanding(participant)
 		effect, hasEffect := effects[participant]
-		var shortfall int64
+		var shortfall, responseShortfall int64
 		if agreement, hasAgreement := agreements[participant]; hasEffect && hasAgreement {
-			shortfall = min(median, median*min(max(agreement, 0), 256)/256) - effect
+			shortfall = min(median, median*min(max(agreement, 0), 256)/256) - highEffects[participant]
 		}
-		tolerance := 154 - 90*min(max(median, 0), 256)/256
-		standing.Harm = min(max(standing.Harm+min(max(shortfall-tolerance, -256), 256)/4, 0), 255)
+		if response, hasResponse := responses[participant]; hasResponse {
+			responseShortfall = min(medianResponse, 0) - response
+		}
+		excess := max(shortfall-computeTolerance(median), responseShortfall-computeTolerance(medianResponse))
+		standing.Harm = min(max(standing.Harm+min(max(excess, -256), 256)/4, 0), 255)
 		if standing.Reputation = min(standing.Reputation+8, 255); hasEffect {
 			standing.Reputation = max(standing.Reputation*computeFactor(effect, cutoff)/255, 1)
 		}
 		standings = append(standings, standing)
-		records = append(records, []byte{byte(standing.Reputation), byte(standing.Harm), byte(effectBytes[participant]), byte(agreementBytes[participant])})
+		scores := []byte{byte(effectBytes[participant]), byte(agreementBytes[participant]), byte(responseBytes[participant])}
+		records = append(records, append([]byte{byte(standing.Reputation), byte(standing.Harm)}, scores...))
 	}
 	return standings, records
 }

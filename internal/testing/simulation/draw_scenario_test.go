@@ -178,7 +178,7 @@ func (d *drawnScenario) drawNodeKind() string {
 // drawLabKind takes two kinds for all attacks on the values, which the simulator does not tell apart.
 func (d *drawnScenario) drawLabKind() string {
 	kinds := slices.DeleteFunc(slices.Clone(scenario.LabAdversaryKinds), func(kind string) bool { return slices.Contains(attack.ListKinds(), kind) })
-	return choose(d.random, append(kinds, "scale", "borderline")...)
+	return choose(d.random, append(kinds, "sign_flip", "borderline")...)
 }
 
 // addAdversaries splits nodes among one to three kinds.

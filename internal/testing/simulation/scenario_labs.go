@@ -70,7 +70,7 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 	})
 }
 
-// chooseQuality assumes that the audit detects every attack on an update's values. The attack matrix tests that.
+// chooseQuality assumes that the audit detects every attack on an update's values but scaling, which it accepts. The attack matrix tests that.
 func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	for _, kind := range scenario.LabAdversaryKinds {
 		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept || kind == scenario.AdversaryLate
@@ -78,6 +78,8 @@ func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 			continue
 		}
 		switch kind {
+		case "scale":
+			continue
 		case "borderline":
 			return qualityBorderline
 		case scenario.AdversaryMalformed:

@@ -227,7 +227,7 @@ func NewDefault(overrides Overrides) (*Scenario, error) {
 	for index, adversary := range []Adversary{
 		{Kind: "equivocate", Rounds: NewSet(2, 2)},
 		{Kind: "replay", Rounds: NewOpenSet(3)},
-		{Kind: "scale", Rounds: NewOpenSet(2), Factor: 50},
+		{Kind: "sign_flip", Rounds: NewOpenSet(2), Factor: 50},
 	} {
 		if 3*(index+1) >= s.Labs || !s.IncludesRound(uint64(adversary.Rounds.GetMinimum())) {
 			continue
