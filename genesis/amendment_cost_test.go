@@ -67,6 +67,9 @@ func requireCheapPreview(t *testing.T, config *genesis.Config, text string) {
 }
 
 func TestAmendmentOfAnyShapeIsCheapToRefuse(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	config := testnetwork.New(4, 4).Config
 	for name, text := range buildCostlyAmendments() {
 		t.Run(name, func(t *testing.T) { requireCheapPreview(t, config, text) })

@@ -21,6 +21,7 @@ test_real_time() {
 }
 
 test_python() { python/test.sh; }
+test_libraries() { python/test-libraries.sh; }
 
 test_virtual_time() {
   go list ./... | grep -Ev "$real_time" | run_when_idle xargs go test -vet=off -timeout 30m
@@ -39,7 +40,8 @@ test_races() {
 
 test_mutants() { run_when_idle scripts/run-mutants.sh 32; }
 
-for stage in test_real_time test_python test_virtual_time test_races test_mutants; do
+(source python/environment.sh) # Two stages use it.
+for stage in test_real_time test_python test_libraries test_virtual_time test_races test_mutants; do
   start_stage "$stage"
 done
 wait_for_stages

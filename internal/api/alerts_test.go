@@ -84,6 +84,9 @@ func TestStatusNamesMembershipAndPause(t *testing.T) {
 }
 
 func TestAlertOfRefusedKeyIsSteady(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	options := nodetest.Options{Labs: 9, FullNodes: 8, Period: 10 * time.Second, Timeout: 20 * time.Minute}
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()

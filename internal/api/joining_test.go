@@ -23,6 +23,9 @@ func replaceFounders(w *nodetest.Network) {
 }
 
 func TestRemovedNodesDoNotTellAJoiningNodeToWaitForItsVote(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)
@@ -53,6 +56,9 @@ func removeLabAndReplaceFounders(w *nodetest.Network) *nodetest.Lab {
 }
 
 func TestRemovedNodesTellARemovedLabThatItsKeyIsRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		offline := removeLabAndReplaceFounders(w)
 		offline.Start()
@@ -65,6 +71,9 @@ func TestRemovedNodesTellARemovedLabThatItsKeyIsRefused(t *testing.T) {
 
 // See journal/bugs/bug-readded-lab-refused-after-handover.md.
 func TestLabThatWasAddedAgainAfterAHandoverIsNotRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, name := range []string{"founders run", "founders are down during the vote", "founders restart after the vote", "bootstrap_file"} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {

@@ -43,6 +43,9 @@ func requireAbsent(t *testing.T, document string, unexpected ...string) {
 }
 
 func TestSkippedRollbackIsNotReported(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, manualRoundOptions, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)
@@ -139,6 +142,9 @@ func TestRoundWithoutACertifiedModelHasNotMovedIt(t *testing.T) {
 }
 
 func TestLabWithWeightZeroKeepsNoOldAlert(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, manualRoundOptions, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)

@@ -54,6 +54,9 @@ func TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer(t *testing.T) {
 // A flood from the trainer's host has run for 10 s through the idle connections, the request slots and the upload slots.
 // The trainer's request transfers 16 MB, and its response is then held for 5 s.
 func TestTrainerCompletesItsRequestDuringAFloodFromItsHost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const upload, poll = "PUT /update", "GET /status"
 	for name, flood := range map[string]struct {
 		requestClass

@@ -36,6 +36,9 @@ func TestLabJoinsBeforeTheFirstCheckpoint(t *testing.T) {
 }
 
 func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		var isLying atomic.Bool
 		corrupt := func(data []byte) []byte {

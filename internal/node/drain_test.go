@@ -27,6 +27,9 @@ func requireAccepted(t *testing.T, w *nodetest.Network, round uint64, lab *nodet
 
 // The node is not started again, so Drain must cover the closing and the wait for the key.
 func TestCleanStopAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for name, test := range map[string]struct {
 		index                  int
 		period, beforeDeadline time.Duration

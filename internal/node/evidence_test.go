@@ -18,6 +18,9 @@ func sendSecondHeader(w *nodetest.Network, lab *nodetest.Lab, first certificate.
 }
 
 func TestHeadersOnTwoSidesOfAPartitionBecomeEvidence(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for name, test := range map[string]struct {
 		roundCount              uint64
 		isRejected, isRestarted bool

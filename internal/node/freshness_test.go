@@ -19,6 +19,9 @@ func presentsAsLatest(status node.Status) bool {
 }
 
 func TestOldDiskIsNotCurrentButStaysReadable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runForBothRoles(t, 10*time.Second, func(t *testing.T, w *nodetest.Network, lab *nodetest.Lab) {
 		w.RunRound(1)
 		lab.Stop()
@@ -72,6 +75,9 @@ func TestCutOffNodeRefusesAnUpdateOfADecidedRound(t *testing.T) {
 }
 
 func TestRetryOfAnUnacceptedUpdateGetsTheFirstAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runForBothRoles(t, 10*time.Second, func(t *testing.T, w *nodetest.Network, lab *nodetest.Lab) {
 		heal := w.Partition(lab)
 		first := lab.MustPublish(1)
@@ -92,6 +98,9 @@ func TestRetryOfAnUnacceptedUpdateGetsTheFirstAnswer(t *testing.T) {
 
 // Three of four full nodes found the network again, which no rule can prevent.
 func TestConflictingHistoryIsReportedWithItsProof(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for name, forkLength := range map[string]uint64{"shorter": 1, "as long": 2, "longer": 3} {
 		t.Run(name, func(t *testing.T) {
 			options := nodetest.Options{Labs: 4, FullNodes: 4, Period: time.Minute, Timeout: 10 * time.Minute}

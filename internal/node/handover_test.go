@@ -253,6 +253,9 @@ func (c *rosterChanger) changeRoster(count int, replacesKeys bool) {
 
 // Eight consecutive seeds replace all full nodes in every round number modulo 8.
 func TestRandomRosterChanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for seed := range *rosterSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
@@ -319,14 +322,23 @@ func TestFormerFullNodesRemainSourcesAfterALaterRemoval(t *testing.T) {
 }
 
 func TestRemovedFullNodesFinishTheirBackfill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, false)
 }
 
 func TestDemotedFullNodesFinishTheirBackfill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runTwoHandovers(t, genesis.Amendment{Demote: []genesis.Participant{4, 5, 6, 7}}, false)
 }
 
 func TestRemovedFullNodesResumeTheirBackfillAfterARestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, true)
 }
 
@@ -387,6 +399,9 @@ func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSu
 
 // See journal/bugs/bug-key-rotation-ends-backfill.md.
 func TestBackfillContinuesAfterAKeyRotation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	options := handoverOptions
 	options.Timeout = 6 * time.Hour
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {

@@ -312,6 +312,9 @@ func (s *inputSweep) sweepType(kind inputType) {
 
 // Virtual time hides CPU time, so allocations stand for work. The test is serial, because it measures the whole process.
 func TestNoInputOfAMemberCostsUnboundedWorkOrMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for channel := range machine.ChannelCount {
 		if !slices.ContainsFunc(inputTypes, func(kind inputType) bool { return kind.channel == channel }) {
 			t.Fatalf("inputTypes lacks channel %v", channel)

@@ -28,6 +28,9 @@ func requireAccept(t *testing.T, observer, lab *nodetest.Lab, round uint64) {
 }
 
 func TestLabThatReachesOneFullNodeIsAcceptedAndSaysSo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	options := nodetest.Options{Labs: 11, FullNodes: 10, Period: 30 * time.Second, Timeout: 10 * time.Minute}
 	options.EditGenesis = func(file *genesis.File) { file.Settings.Stripes = 8 }
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {

@@ -350,6 +350,9 @@ func runRoundWithAmendment(w *nodetest.Network, round uint64, amendment string) 
 }
 
 func TestPauseKeepsTheRollbackCandidates(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 20 * time.Second, Timeout: time.Hour}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		runRounds(w, 1, 21)

@@ -14,6 +14,9 @@ import (
 
 // Only the old roster has the aggregates that the promoted nodes lack.
 func TestPromotedNodesCatchUpFromTheOldRoster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 8, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		var isWithholding atomic.Bool
 		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
@@ -44,6 +47,9 @@ func TestPromotedNodesCatchUpFromTheOldRoster(t *testing.T) {
 
 // Full nodes store the same data, so their disks tend to fill in the same round.
 func TestRoundResumesAfterMoreThanFDisksWereFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		for attempt := range 6 {
@@ -65,6 +71,9 @@ func TestRoundResumesAfterMoreThanFDisksWereFull(t *testing.T) {
 
 // No added lab was in the old roster, which alone has the model.
 func TestAddedNodesCatchUpFromTheOldRoster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.WaitForRound(5)

@@ -30,6 +30,9 @@ const lateUpload = "[[publish]]\nbefore_deadline = '500ms'\n"
 // A segment that arrives at the deadline holds the round for the straggler timeout of 3 s.
 // Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
 func TestDripHoldsOnlyTheRoundThatStartsItsBackoff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const slowerUpload = "factor = 10\n"
 	slowLinks, trueSize := fmt.Sprintf(earlyRoundScenario, 10_000_000, 100), fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)
 	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
@@ -82,6 +85,9 @@ func simulateLoggedRound(t *testing.T, text string, logEnd time.Duration) (histo
 // Labs 16 to 19 are honest, and their uplinks are slower than a drip. The second run differs only in that they fail after 40 s.
 // A rule that refuses their updates before then loses them in the first run too (journal/bugs/bug-early-closing-rejects-slow-upload.md).
 func TestSlowHonestLabsAndFailingLabsAreIndistinguishable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	t.Parallel()
 	const failureTime = 40 * time.Second
 	text := fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000) + "[[link]]\nnodes = '16-19'\nupload_mbit = 2.5\n"

@@ -43,12 +43,18 @@ func requireAllAccepted(t *testing.T, report *history.Report) history.RoundRepor
 }
 
 func TestEarlyCutsAndOneMistakenAuditExcludeNoVictim(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const mistakenAudit = "victims = '50-54'\n[[host]]\nnodes = '20'\nfalse_refusal_rate = 1.0\n"
 	requireAllAccepted(t, simulateScenario(t, 1, drawnScenario+formatAdversary("early_cut", "0-12")+mistakenAudit))
 }
 
 // A withheld piece costs ProgressTimeout and two disseminations.
 func TestCheatingLabsDelayADrawnRoundLittle(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	baseline := requireAllAccepted(t, simulateScenario(t, 1, drawnScenario)).SyncSeconds.P99
 	for _, test := range []struct {
 		kind, labs   string
@@ -65,6 +71,9 @@ func TestCheatingLabsDelayADrawnRoundLittle(t *testing.T) {
 
 // The holders and initial uplinks of stripe 0 attest wrong results, and are cut off before their substitutes have the pieces.
 func TestDecidedRoundFetchesAStripeFromTheLabs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	text := strings.Replace(drawnScenario, "4_000_000", "16_000_000", 1)
 	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
 	if err != nil {
@@ -91,6 +100,9 @@ func TestDecidedRoundFetchesAStripeFromTheLabs(t *testing.T) {
 
 // Round 3 is the first whose reference round has a table.
 func TestLongOfflineNodesAreExempt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const offline = "[[fault]]\nkind = 'kill'\nnodes = '0-7'\nround = 1\noffset = '20s'\n"
 	report := simulateScenario(t, 3, drawnScenario+offline)
 	exempt, sudden := requireAllAccepted(t, report).PayloadBytesReceived.Max, report.Rounds[1].PayloadBytesReceived.Max

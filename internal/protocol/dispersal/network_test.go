@@ -51,6 +51,9 @@ func formatAdversary(kind, nodes string) string {
 }
 
 func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const early, publishedBytes = "[[publish]]\nbefore_deadline = '16s'\n", 60 * 15.6e6
 	cheaters := formatAdversary("withhold", "40-44") + formatAdversary("withhold_key", "45-49") + formatAdversary("drip", "50-58")
 	for _, test := range []struct {
@@ -92,10 +95,16 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 const overloadedLinks = "[[link]]\nnodes = '0-14'\ndownload_mbit = 16.3\n"
 
 func TestOverloadedLinksAcceptSomeUpdatesOfEveryLab(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	requireUpdatesOfEveryLab(t, simulateRounds(t, 8, overloadedLinks))
 }
 
 func TestLinksFarBelowTheNominalRateAcceptSomeUpdatesOfEveryLab(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, mbit := range []string{"100", "1000"} {
 		t.Run(mbit, func(t *testing.T) {
 			text := strings.Replace(baseScenario, "genesis = {", "genesis = {link_mbit = "+mbit+", ", 1)

@@ -38,6 +38,9 @@ fault = [{kind = "kill", nodes = "%[1]d", round = 2, trigger = "publish", offset
 
 // See journal/bugs/bug-restart-with-timely-key-refused.md.
 func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for name, test := range map[string]restartCase{
 		"reconnects at the closing":       {"8400ms", "100ms", "8200ms"},
 		"down for 2.5 s after its key":    {"1500ms", "2400ms", "2500ms"},
@@ -53,6 +56,9 @@ func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 
 // The lab starts within 3 s of the closing. See journal/bugs/bug-restart-key-late-on-long-paths.md.
 func TestRestartedLabOnLongPathsLosesNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
 }
 

@@ -7,6 +7,9 @@ import (
 
 // The slow node publishes last, so its header closes the round. See journal/bugs/bug-full-node-uploads-every-copy.md.
 func TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const format = `
 labs = %d
 full_nodes = %[1]d
@@ -28,6 +31,9 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes 
 
 // See journal/bugs/bug-slow-full-node-behind-slow-holders.md.
 func TestSlowFullNodeBehindSlowHoldersLosesNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const slowUplink = "[[link]]\nnodes = '9'\nupload_mbit = 5\n"
 	requireAllAccepted(t, simulateScenario(t, 2, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+slowUplink+formatAdversary("slow_serve", "0-3")))
 }
@@ -47,6 +53,9 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "200ms"}, {nodes
 
 // Node 9 has not measured its uplink. With 1 Mbit/s, a second attempt would also take the uplink from the first.
 func TestSlowFullNodeLosesNoFirstUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const format = `
 labs = 17
 full_nodes = 16

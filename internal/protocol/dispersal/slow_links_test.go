@@ -43,6 +43,9 @@ func requireAcceptedWithin(t *testing.T, rounds []history.RoundReport, labCount 
 
 // The slowest node to hold the model counts.
 func TestFullNodeWithASlowUplinkCostsNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 60, 4)+"[[link]]\nnodes = '3'\nupload_mbit = 12\n")
 	requireAcceptedWithin(t, report.Rounds, 60, 14)
 }
@@ -59,6 +62,9 @@ func TestSlowLabLosesAtMostItsFirstRoundAlsoAcrossARestart(t *testing.T) {
 
 // The transfer takes about 65 s. In round 1 the labs publish as they would on links of the declared rate.
 func TestAdviceAdaptsAfterAnOverloadedRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 16\ndownload_mbit = 16\n[[publish]]\nrounds = '1'\nadvised = false\nbefore_deadline = '3s'\n"
 	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 60, 4)+suffix)
 	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 60 {
@@ -69,6 +75,9 @@ func TestAdviceAdaptsAfterAnOverloadedRound(t *testing.T) {
 
 // The full nodes forward at only 5 Mbit/s. If they fetched only from each other, the transfer would take up to 130 s.
 func TestLabsSupplyHoldersWhoseUplinksAreSlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 40, 10)+"[[link]]\nnodes = 'full'\nupload_mbit = 5\n")
 	requireAcceptedWithin(t, report.Rounds, 40, 115)
 }
@@ -85,6 +94,9 @@ func TestLabWithAQuarterOfTheSlowestSupportedUplinkCountsFromItsFirstRound(t *te
 // The full nodes take first copies at once, so no lab's upload shows that they forward at a seventh of the declared rate.
 // With an absent lab, no round closes early.
 func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 7\n[[host]]\ncapacity_mbit = 50\n[[publish]]\nnodes = '59'\nskip = true\n"
 	text := strings.Replace(fmt.Sprintf(advisedScenario, 60, 19), "link_mbit = 250", "link_mbit = 50, stripes = 6", 1)
 	report := simulateScenario(t, 2, text+suffix)
@@ -102,12 +114,18 @@ func TestEarlyRoundWaitsUntilItsDeadlineForAMostlyUploadedUpdate(t *testing.T) {
 
 // The light nodes' first requests for the aggregate of round 1 would take node 3 until after the next deadline.
 func TestFullNodeWithASlowUplinkKeepsItForItsNextUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	text := strings.Replace(fmt.Sprintf(advisedScenario, 100, 7), `"2m"`, `"40s"`, 1)
 	requireAcceptedWithin(t, simulateScenario(t, 2, text+"[[link]]\nnodes = '3'\nupload_mbit = 4\n").Rounds, 100, 20)
 }
 
 // Its neighbours store and acknowledge its update, and forward nothing.
 func TestLightNodeWhoseNeighborsAreAllFaultyLosesNoRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	report := simulateScenario(t, 6, formatTrueSizeScenario(23, 22)+"[[adversary]]\nkind = 'silent'\nsurround = 22\n[[publish]]\nnodes = 'full'\nskip = true\n")
 	requireAcceptedWithin(t, report.Rounds, 1, 75)
 }
@@ -134,6 +152,9 @@ loss_percent = 0.1
 }
 
 func TestSlowestSupportedLabsLoseNoUpdateToSlowServers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
 	report := simulateScenario(t, 3, fmt.Sprintf(text, 45, 13)+lateFirstRound+formatAdversary("slow_serve", "0-3"))
 	requireAcceptedWithin(t, report.Rounds, 41, 30)
@@ -141,6 +162,9 @@ func TestSlowestSupportedLabsLoseNoUpdateToSlowServers(t *testing.T) {
 
 // With seed 3, labs still resend 6 s after the deadline.
 func TestRoundWaitsWhileManyLabsResend(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
 	for _, seed := range []string{"3", "5"} {
 		t.Run(seed, func(t *testing.T) {
@@ -152,6 +176,9 @@ func TestRoundWaitsWhileManyLabsResend(t *testing.T) {
 
 // Loss lowers the measured link rate. That must not make the windows treat loss as a queue, which lowers it further.
 func TestHeavyPacketLossCostsNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const text = `
 labs = 40
 full_nodes = 6
@@ -175,6 +202,9 @@ inbound = false
 
 // A node with 2.5% of a core cannot keep up with 600 events per second, and learns of the closing from the notes.
 func TestNodeThatIsShortOfCPULosesNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const text = `
 labs = 22
 full_nodes = 22
@@ -190,12 +220,18 @@ host = [{nodes = "0-3", cpu_speed = 0.025}]
 
 // The 15 full nodes need 94 s to forward the updates, and 23 s to serve the aggregate to the 45 light nodes.
 func TestUplinksOf16MbitLoseNoUpdateWithALongerPeriod(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	text := strings.Replace(baseScenario, `"2m"`, `"4m"`, 1) + "[[link]]\nupload_mbit = 16\n[[publish]]\nbefore_deadline = '0s'\nadvised = true\n"
 	requireAcceptedWithin(t, simulateScenario(t, 2, text).Rounds, 60, 200)
 }
 
 // Four neighbours answer every call for the aggregate after 18 s. Their latency must not carry over into the next round's timeout.
 func TestLateAnswersDoNotSlowLaterRounds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const format = `
 seed = %d
 labs = 16

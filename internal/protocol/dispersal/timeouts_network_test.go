@@ -31,6 +31,9 @@ inbound = false
 
 // The requests to the first group's labs use up the pool, so the second group waits for its first request.
 func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, mbit := range []float64{1.25, 2, 3} {
 		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
 			requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf(earlyScenario, 30, 4, mbit)).Rounds, 30, 100)
@@ -42,6 +45,9 @@ func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
 // Behind 4 full nodes the uplinks are below the floor of promise 4, and need 103 s for the aggregates of the 26 light nodes
 // (journal/bugs/bug-late-model-behind-slow-full-nodes.md). The model may be late by that time, and nothing else may fail.
 func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const maxModelSeconds = 60 + 103
 	const format = `
 labs = 30
@@ -111,6 +117,9 @@ func requireDecisionsAccept(t *testing.T, text string, absentLabs ...genesis.Par
 
 // In round 3 the advice leaves time for one upload, and the lab's neighbours begin to acknowledge its chunks without forwarding them.
 func TestSlowLabLosesNoUpdateWhenItsNeighborsBeginToWithhold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	const text = `
 labs = 24
 full_nodes = 22

@@ -26,6 +26,9 @@ nodes = "7"
 
 // A trainer may read the advice only once, as soon as its node is current in a round.
 func TestCurrentNodeNeverReportsALateDeadline(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	// With waitForDeadline a round closes 2 minutes after the previous one, and with closeEarly 20 s after it opens.
 	const waitForDeadline, closeEarly = "[[publish]]\nnodes = '0'\nskip = true\n", "[[publish]]\nnodes = '0'\nmedian = '20s'\n"
 	formatFault := func(kind string, node int, offset, duration string) string {

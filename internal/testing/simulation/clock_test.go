@@ -19,6 +19,9 @@ const maxDecisionDelay = 12 * time.Second
 
 // Restarts and outages within the fault bound cost no connected lab its update, and move no deadline.
 func TestClockScenarios(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	paths, _ := filepath.Glob("../../../scenarios/clock/*.toml")
 	if len(paths) == 0 {
 		t.Fatal("no scenario file is found")

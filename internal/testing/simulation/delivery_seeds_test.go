@@ -43,6 +43,9 @@ func drawDeliveryScenario(seed uint64) *drawnScenario {
 
 // Long periods, slow labs that publish early, and short outages of f full nodes, also beside drawn holders.
 func TestDeliverySeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runSeeds(t, 8, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawDeliveryScenario(seed)
 		if trace != nil {

@@ -30,6 +30,9 @@ func drawEventFloodScenario(seed uint64) *drawnScenario {
 
 // See journal/bugs/bug-event-burst-mutant-survives.md.
 func TestEventFloodSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runSeeds(t, 2, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawEventFloodScenario(seed)
 		if trace != nil {

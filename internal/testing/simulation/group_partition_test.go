@@ -66,6 +66,9 @@ const maxCorrectionTime = 4 * time.Second
 
 // See journal/bugs/bug-late-deadline-after-short-cut.md and bug-late-deadline-after-early-closing.md.
 func TestDeadlineOfNodesThatWerePartitionedTogetherIsAnUpperBoundThatFalls(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for _, nodes := range []string{"1,8", "3,8", "1,3,8", "1-2,8", "5-6,8"} {
 		for _, isEarly := range []bool{false, true} {
 			t.Run(fmt.Sprint(nodes, isEarly), func(t *testing.T) { checkGroupPartition(t, nodes, isEarly) })

@@ -28,6 +28,9 @@ func (w *world) drawTunings(seed uint64) {
 
 // TestParameterSeeds runs the fault plan of each odd seed, and the scenario of each even one, with drawn parameters.
 func TestParameterSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runSeeds(t, 24, func(seed uint64, trace io.Writer) (string, error) {
 		if seed%2 == 1 {
 			s := newSimulation(NewPlan(seed, *fullNodeCount), trace)

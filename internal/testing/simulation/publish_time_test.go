@@ -131,6 +131,9 @@ var falseRefusalSeeds = []uint64{4, 52}
 
 // The update of every connected lab that publishes as advised is accepted.
 func TestAdvisedUpdatesAreAccepted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	// A seed has at least 100 publishes.
 	var counts publishCounts
 	runSeeds(t, uint64(max(*minPublishCount/100, 1)), func(seed uint64, trace io.Writer) (string, error) {

@@ -19,6 +19,9 @@ func checkSaturatedSeed(t *testing.T, seed uint64, cpuSpeed float64, trace io.Wr
 
 // The audit ends after the grace period in one round of each seed. See journal/bugs/bug-slow-audit-empties-a-round.md.
 func TestSlowAuditDoesNotEmptyARound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	// TestSaturatedSeedsLoseNoTimelyUpdate covers this open bug.
 	missingPattern := regexp.MustCompile(`^4 of 4 rounds have finished: \[( ?failure in round \d: \d+ of \d+ timely honest updates were accepted, ` +
 		`expected all; lost were those of labs \d+(,\d+){0,2}, the first as missing)+\]$`)
@@ -34,6 +37,9 @@ func TestSlowAuditDoesNotEmptyARound(t *testing.T) {
 
 // See journal/bugs/bug-headers-late-on-saturated-hosts.md.
 func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	knownbug.ExpectFailure(t, `lost were those of labs [-,\d]+, the first as missing`, func(t *testing.T) {
 		runSeeds(t, 12, func(seed uint64, trace io.Writer) (string, error) {
 			return "", checkSaturatedSeed(t, seed, 0.002, trace)
@@ -43,6 +49,9 @@ func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
 
 // See journal/bugs/bug-saturated-cpus-empty-a-round.md.
 func TestLowestCPUSpeedDoesNotEmptyARound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	// These CPUs are below the floor of promise 4, so decisions and headers may be late. All rounds must finish, without a rejection.
 	failurePattern := regexp.MustCompile(`^[^4]|promise [^4]|: 1?\d of \d+ timely honest updates were accepted|the first as rejected`)
 	runSeeds(t, 3, func(seed uint64, trace io.Writer) (string, error) {

@@ -12,6 +12,9 @@ import (
 )
 
 func TestShortScenariosPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	paths, _ := filepath.Glob("../../../scenarios/short/*.toml")
 	if len(paths) == 0 {
 		t.Fatal("no scenario file is found")

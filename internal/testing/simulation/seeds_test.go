@@ -81,6 +81,9 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	for seed := range uint64(20) {
 		if first, second := Run(NewPlan(seed, 0), nil), Run(NewPlan(seed, 0), nil); first != second {
 			t.Errorf("seed %d gives %+v, then %+v", seed, first, second)

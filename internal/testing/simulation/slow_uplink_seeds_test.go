@@ -30,6 +30,9 @@ func drawSlowUplinkScenario(seed uint64) *drawnScenario {
 
 // See journal/bugs/bug-slow-uplink-mutant-survives.md.
 func TestSlowUplinkSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
 	runSeeds(t, 2, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawSlowUplinkScenario(seed)
 		if trace != nil {
