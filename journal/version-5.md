@@ -9,7 +9,7 @@ Version 5 replaces the audit, the aggregate and the payload's layout, so trainin
 | Option | Cost |
 |---|---|
 | Rolling upgrade, as from 3 to 4 | Two audits, two aggregates and two payload layouts in one binary. Not built |
-| **Pause, replace, vote** | A few empty rounds. On five local nodes with a period of 4 s there were three |
+| **Pause, replace, vote** | A few empty rounds. On five local nodes with a period of 4 s there were three or four |
 | Found a new network from a checkpoint | Loses the ledger, the bans and the network id |
 
 Operators can forget the pause, so the open round must finish anyway. Discarding its WAL would let a node sign twice. The old voting rule therefore stays, and
