@@ -22,7 +22,7 @@ var (
 	networkID = signing.Hash{1}
 	record    = signer.Record{NetworkID: networkID, Mode: signer.ModeActive, Participant: new(genesis.Participant(2)), AbstainThrough: 7}
 	// keptFiles are in the directories of all formats.
-	keptFiles = map[string]string{"wal/20": "events", "archive/bans": "bans", "models/pinned-8": "checkpoint", "payloads/20": "chunks"}
+	keptFiles = map[string]string{"wal/20": "events", "archive/bans": "bans", "models/pinned-8": "checkpoint", "audit/state": "samples"}
 )
 
 func formatRecordWithoutChecksum(version int) string {
@@ -81,9 +81,9 @@ func requireMigration(t *testing.T, fileSystem *memoryfs.FS) {
 
 func TestMigrationSurvivesAPowerLossOrAnErrorAtEveryWrite(t *testing.T) {
 	for release, files := range map[string]map[string]string{
-		"0.2.0": {"signer.json": formatRecordWithoutChecksum(1)},
-		"0.3.0": {"signer.json": formatRecordWithoutChecksum(2)},
-		"0.4.0": {"signer.json": string(record.Encode())},
+		"0.2.0": {"signer.json": formatRecordWithoutChecksum(1), "audit/digests.log": ""},
+		"0.3.0": {"signer.json": formatRecordWithoutChecksum(2), "audit/digests.log": "", "audit/averaged.log": ""},
+		"0.4.0": {"signer.json": string(record.Encode()), "audit/digests.log": "", "audit/digests.log.unreadable-1": ""},
 	} {
 		t.Run(release, func(t *testing.T) {
 			original, random := createDirectory(t, addKeptFiles(files)), rand.New(rand.NewPCG(1, 1))
@@ -125,7 +125,7 @@ func TestRefusedDirectoryIsUnchanged(t *testing.T) {
 	for expected, files := range map[string]map[string]string{
 		"has a later format: its FORMAT file says 99": {formatFileName: string(encodeFormat(99))},
 		"belongs to network 02":                       {"signer.json": strings.Replace(formatRecordWithoutChecksum(1), `"01`, `"02`, 1)},
-		"belongs to network 03":                       {"signer.json": string(signer.Record{NetworkID: signing.Hash{3}, Mode: signer.ModeStopped}.Encode())},
+		"belongs to network 03":                       {"signer.json": string(signer.Record{NetworkID: signing.Hash{3}, Mode: signer.ModeStopped}.Encode()), "audit/digests.log": ""},
 	} {
 		fileSystem := createDirectory(t, addKeptFiles(files))
 		if err := Migrate(fileSystem, networkID); !strings.Contains(fmt.Sprint(err), expected) {
