@@ -3,6 +3,7 @@ package blackbox
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -63,7 +64,7 @@ func (a aggregator) clipPieces() (sizeSum, maxSizeSum int64) {
 
 // aggregateBlock returns the clipped mean of one block, and adds each piece's weight to masses.
 // It requires a clipping norm of at least 25 bits.
-func (a aggregator) aggregateBlock(blockIndex int, floorKey int64, masses []int64) (result block) {
+func (a aggregator) aggregateBlock(blockIndex int, floorKey int64, masses []int64) block {
 	referenceKey, largestKey := a.findReference(func(index int) int64 { return a.pieces[index].blocks[blockIndex].computeKey() })
 	key := min(max(referenceKey, floorKey), largestKey)
 	shift := key/128 - 25
@@ -72,11 +73,19 @@ func (a aggregator) aggregateBlock(blockIndex int, floorKey int64, masses []int6
 		b := p.blocks[blockIndex]
 		weight := min(decodeScale(b.code)>>shift, (key%128+129)*(1<<25/b.computeRoot())>>8)
 		masses[index] += weight
+		p.blocks[blockIndex].clippedScale = weight << shift
 		for offset, level := range b.levels {
 			sums[offset] += weight * level << shift
 		}
 	}
-	count, largest := int64(len(a.pieces)), max(slices.Max(sums[:]), -slices.Min(sums[:]))
+	return encodeMeans(sums, int64(len(a.pieces)))
+}
+
+func encodeMeans(sums [64]int64, count int64) (result block) {
+	largest := max(slices.Max(sums[:]), -slices.Min(sums[:]))
+	if largest == 0 {
+		return result
+	}
 	for 7*decodeScale(result.code)*count < largest {
 		result.code++
 	}
@@ -109,8 +118,42 @@ func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain 
 	return blocks, gain * min(sizeSum, maxSizeSum) / sizeSum
 }
 
-func encodeResult(updateCount int, gain int64, blocks []block) []byte {
-	data := encodeFields(binary.LittleEndian, uint32(5), uint32(updateCount), uint32(gain), uint32(0))
+// encodeSketches returns the end of the result of a stripe of stripeBlockCount blocks. pieces is empty if the round takes no step.
+func (c config) encodeSketches(stripe, stripeBlockCount int, updates []updateID, pieces []piece) []byte {
+	divideUp := func(numerator, denominator int) int { return (numerator + denominator - 1) / denominator }
+	groupCount, memberCount := divideUp(stripeBlockCount, 8), len(c.Members)
+	sampleSize := min(groupCount, divideUp(512, c.Settings.Stripes))
+	sketchSize := min(divideUp(max(max(*blockCount/16, min(*blockCount, 8192))/memberCount, 64), c.Settings.Stripes), 8*sampleSize)
+	seed, sketches := zeroHash, make([]block, memberCount*sketchSize)
+	var trailers []byte
+	for _, p := range pieces {
+		trailers = append(trailers, p.encodeTrailer(memberCount)...)
+		seed = hashFields(trailers, uint8(stripe))
+	}
+	for index, p := range pieces {
+		sums := make([][64]int64, sketchSize)
+		for position := range sampleSize {
+			random := []byte(hashFields(seed, encodeFields(binary.LittleEndian, uint32(position))))
+			start, end := position*groupCount/sampleSize, (position+1)*groupCount/sampleSize
+			group := start + int(binary.LittleEndian.Uint64(random)%uint64(end-start))
+			for lane, b := range p.blocks[8*group : min(8*group+8, len(p.blocks))] {
+				for offset, level := range b.levels {
+					sums[(8*position+lane)%sketchSize][offset] += level * b.clippedScale * (1 - 2*int64(random[8]>>lane&1))
+				}
+			}
+		}
+		for number, blockSums := range sums {
+			shift := max(bits.Len64(uint64(max(slices.Max(blockSums[:]), -slices.Min(blockSums[:]))))-24, 0)
+			for offset := range blockSums {
+				blockSums[offset] &^= 1<<shift - 1
+			}
+			sketches[updates[index].lab*sketchSize+number] = encodeMeans(blockSums, int64(divideUp(8*sampleSize, sketchSize)))
+		}
+	}
+	return appendBlocks([]byte(seed), sketches)
+}
+
+func appendBlocks(data []byte, blocks []block) []byte {
 	for _, b := range blocks {
 		data = append(data, byte(b.code))
 		for offset := range 32 {
@@ -141,15 +184,21 @@ func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (
 	}
 	for stripe, pieces := range piecesByStripe {
 		blocks, gain := aggregator{pieces, activeCount}.aggregateStripe((*blockCount - stripe + stripeCount - 1) / stripeCount)
-		result := encodeResult(len(pieces), gain, blocks)
+		result := appendBlocks(encodeFields(binary.LittleEndian, uint32(5), uint32(len(pieces)), uint32(gain), uint32(0)), blocks)
 		for lab := stripe; lab < len(c.Members); lab += stripeCount {
-			var contribution [5]byte
+			var contribution [10]byte
+			if gain != 0 {
+				contribution[5] = 255 // No lab gives scores, so each keeps its reputation.
+			}
 			if index := slices.IndexFunc(updates, func(id updateID) bool { return id.lab == lab }); index >= 0 && gain != 0 {
 				contribution[4] = byte(min(1+pieces[index].reduction, 255))
 			}
 			result = append(result, contribution[:]...)
 		}
-		if results = append(results, result); gain == 0 {
+		if gain == 0 {
+			pieces = nil
+		}
+		if results = append(results, append(result, c.encodeSketches(stripe, len(blocks), updates, pieces)...)); gain == 0 {
 			continue
 		}
 		for index, b := range blocks {

@@ -16,12 +16,14 @@ import (
 // updateID determines an update's values. The variants of one lab and round conflict.
 type updateID struct{ lab, round, variant int }
 
-// oversizedVariant has 64 times the norm of the others, so that the audit rejects it.
+// oversizedVariant has 64 times the norm of the others, so that the aggregate clips it.
 const oversizedVariant = 2
 
 type block struct {
 	code   int
 	levels [64]int64
+	// clippedScale is set by the aggregate.
+	clippedScale int64
 }
 
 func decodeScale(code int) int64 { return int64(min(code, 1)*(8+code%8)) << (code / 8) }
@@ -148,8 +150,12 @@ func addValueProofs(pieces []piece) {
 	}
 }
 
-// encodePlaintext has a step count of 0, as encodeBody reports none.
-func (p piece) encodePlaintext() []byte {
+// encodeTrailer has no scores and a step count of 0, as encodeBody reports neither.
+func (p piece) encodeTrailer(memberCount int) []byte {
+	return encodeFields(binary.LittleEndian, make([]byte, 3*memberCount), uint32(0), uint16(p.typicalKey), uint16(p.key))
+}
+
+func (p piece) encodePlaintext(memberCount int) []byte {
 	data := make([]byte, (len(p.blocks)+7)/8*200)
 	for index, b := range p.blocks {
 		group := data[index/8*200:]
@@ -158,7 +164,7 @@ func (p piece) encodePlaintext() []byte {
 			binary.LittleEndian.PutUint64(group[8+64*plane+index%8*8:], word)
 		}
 	}
-	return encodeFields(binary.LittleEndian, data, p.valueProof, uint32(0), uint16(p.typicalKey), uint16(p.key))
+	return encodeFields(binary.LittleEndian, data, p.valueProof, p.encodeTrailer(memberCount))
 }
 
 func (p piece) computeFingerprintTerm(stripe, stripeCount int) (sum uint64) {
@@ -194,7 +200,7 @@ func (c config) deriveSealKey(round int, key ed25519.PrivateKey) hexBytes {
 }
 
 func (c config) encryptPiece(id updateID, sealKey hexBytes, stripe int, p piece) []byte {
-	data := p.encodePlaintext()
+	data := p.encodePlaintext(len(c.Members))
 	blockCipher, _ := aes.NewCipher([]byte(hashFields(c.encodeOriginMessage(id, "seal-cipher", sealKey))))
 	cipher.NewCTR(blockCipher, encodeFields(binary.BigEndian, uint64(stripe), uint64(0))).XORKeyStream(data, data)
 	return data
@@ -204,7 +210,7 @@ func (c config) encryptPiece(id updateID, sealKey hexBytes, stripe int, p piece)
 func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes {
 	sealKey := c.deriveSealKey(id.round, key)
 	pieces := id.generatePieces(c.Settings.Stripes)
-	largestSize := len(pieces[0].encodePlaintext())
+	largestSize := len(pieces[0].encodePlaintext(len(c.Members)))
 	chunkCount := min((largestSize+32767)/32768, 64/len(pieces))
 	segmentCount := chunkCount * ((largestSize + 262144*chunkCount - 1) / (262144 * chunkCount))
 	segmentSize := (largestSize + segmentCount - 1) / segmentCount

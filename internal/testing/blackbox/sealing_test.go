@@ -50,7 +50,7 @@ func TestUpdatesAreSealedUntilTheRoundCloses(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	for lab, sealKey := range sealKeys {
-		plaintext := updateID{lab, 1, 0}.generatePieces(1)[0].encodePlaintext()
+		plaintext := updateID{lab, 1, 0}.generatePieces(1)[0].encodePlaintext(len(genesis.Members))
 		if n.countStoringNodes(lab, []byte(sealKey))+n.countStoringNodes(lab, plaintext[:64]) > 0 {
 			t.Errorf("a full node stores the seal key or the plaintext of lab %d in the open round", lab)
 		}
