@@ -16,3 +16,9 @@ and a lost update skips its items for that epoch. Counting what each lab has con
 
 The round's number also advances when the model does not move. The node instead counts the outer steps from which a model descends. It derives them from
 the certified tables and rollbacks, so no signed format changes. The first request after a node's start reads every round once, and only a `Lab` with a scheduler makes it.
+
+## What an independent test found
+
+- **Each new iterator started the share again,** so a loop with `limit_train_batches` repeated the same batches. Each worker's position is now in shared memory.
+- **Workers start a round when they happen to see it,** so pipeline stages would pair inputs with other labels. A handshake on the workers' positions fails for ranks with different
+  batch sizes and for abandoned iterators. Such ranks now raise in a worker, and use the data set as a sampler, which runs in the main process.

@@ -22,3 +22,12 @@ The ranks agree on the signal with the message that already carries their errors
 - **Lightning 2.6 broadcasts inside its own handler.** With two ranks the test hung. The callback removes that part of Lightning's handler, and sets its flag at a batch's end.
   Waits on the control group also let handlers run, which `Work.wait` does not.
 - **A handler that raises leaves the ranks anywhere,** so they cannot close together. Rank 0 publishes alone if it holds the whole model.
+
+## What an independent test found
+
+An exception was injected at each of 844 lines of a step, as a handler with `sys.exit` raises it. `test_interrupts.py` does so at each function.
+
+- **Inside the checksum after a step,** the step looked like an overwrite, and the round was lost with a `ModelMismatchError`. A step now lasts until that checksum is stored.
+- **A signal to the process group kills a DataLoader's workers,** and PyTorch raises that in the main thread some milliseconds later, which is inside the termination. It now starts again.
+- **Lightning always has a handler,** so a 20 s `evaluate` delayed the exit by 20 s. The interrupt after 3 s is appended to that handler, unless the program has one.
+- **Inside a load** the exception still costs the overlapped steps: the rebase is in place and cannot be repeated, and only replacing the program's handler could defer it.

@@ -5,6 +5,7 @@ import os
 import random
 from collections import defaultdict
 from pathlib import Path
+from unittest import mock
 
 import lightning
 import pytest
@@ -70,6 +71,34 @@ def test_workers_follow_round() -> None:
     dataset.set_round(2, roster)
     later_items = set(itertools.islice(items, 2, 12))  # Each worker may have prefetched one.
     assert len(later_items) == 10 and later_items <= set(list_share(2, roster, 1000, 100))
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_new_iterator_continues_share(worker_count: int) -> None:
+    (dataset := RoundDataset(range(1000), 100)).set_round(1, roster := Roster((1, 1), 0))
+    loader = DataLoader(dataset, batch_size=None, num_workers=worker_count, prefetch_factor=1 if worker_count else None)
+    items = {item for _ in range(3) for item in itertools.islice(loader, 10)}
+    assert len(items) == 30 and items <= set(list_share(1, roster, 1000, 100))
+    dataset.set_round(2, roster)
+    assert list(itertools.islice(loader, 10)) == list_share(2, roster, 1000, 100)[:10]
+
+
+def draw_batches_in_pipeline() -> list[int]:
+    torch.distributed.init_process_group("gloo")
+    stage = Job().model[slice(0, 2) if torch.distributed.get_rank() == 0 else slice(2, None)]
+    optimizer, shared = torch.optim.SGD(stage.parameters()), RoundDataset(range(100), rank=0, rank_count=1)
+    with pytest.raises(ValueError, match="pass the data-parallel rank"):
+        jinhollow.Lab(stage, optimizer, dataset=RoundDataset(range(100))).abort()
+    jinhollow.Lab(stage, optimizer, dataset=shared).abort()
+    with mock.patch("jinhollow.dataset.get_worker_info"), pytest.raises(ValueError, match="sampler="):
+        next(iter(shared))
+    return next(iter(DataLoader(range(100), 8, sampler=shared))).tolist()
+
+
+def test_ranks_that_share_batches_get_equal_ones(start_network: StartNetwork, tmp_path: Path) -> None:
+    with start_ranks(start_network(INITIAL)[0], tmp_path, 2, draw_batches_in_pipeline) as wait_for_ranks:
+        assert wait_for_ranks() == [list_share(1, Roster((1, 1, 1, 1), 0), 100, 100)[:8]] * 2
 
 
 @pytest.mark.quick

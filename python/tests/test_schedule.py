@@ -28,6 +28,8 @@ class Node:
     moves: bool = True
     outcome: UploadState = UploadState.QUEUED
     """That of round 1's upload, if it is timely."""
+    is_response_lost: bool = False
+    """If so, round 1 has the update whatever its `outcome`."""
     last_round: float = math.inf
     was_published: bool = False
     down_time: float = math.inf
@@ -41,6 +43,7 @@ class Node:
         open_round = Round(number, str(number * self.moves), Roster((1,), 0), PERIOD, was_published=was_published)
         uploads = {key: self._get_upload(key, now) for key in self.submissions}
         queued = {key for key, upload in uploads.items() if upload.state == UploadState.QUEUED}
+        queued |= {1} if self.is_response_lost else set()
         results = tuple(
             RoundResult(key, key in queued, None if key in queued else "missing") for key in range(1, number)
         )
@@ -149,6 +152,12 @@ PUBLISH_CASES = {
     ),
     "an accepted deferred update is not repeated": (
         {"margin": 100},
+        {"overlap": False},
+        1,
+        {1: (41, 41), 2: (165, 40)},
+    ),
+    "nor is one whose response was lost": (
+        {"margin": 100, "outcome": UploadState.LATE, "is_response_lost": True},
         {"overlap": False},
         1,
         {1: (41, 41), 2: (165, 40)},
@@ -297,6 +306,7 @@ CLOSE_CASES = {
         128.5,
         "writes",
     ),
+    "a restart waits even for a far round": (FAR | {"was_published": True}, {}, 10, {}, 550, "with 10 steps"),
     "a restart waits for the next round": ({"was_published": True}, {}, 10, {2: (125, 10)}, 245, ""),
 }
 

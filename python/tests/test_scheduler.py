@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+import accelerate
 import lightning
 import pytest
 import torch
@@ -36,6 +37,31 @@ def test_scheduler_needs_lab_and_overrides_checkpoint() -> None:
     scheduler.load_state_dict({"last_epoch": 7})
     job.run_steps(1)
     assert factors == [0.25] and scheduler.get_last_lr() == [0.003 / 4]
+
+
+@pytest.mark.quick
+def test_added_parameter_group_follows_schedule() -> None:
+    scheduler, _ = record_rates(optimizer := Job().optimizer)
+    optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 1})
+    for step_count in (1, 2):
+        scheduler.set_model_step_count(step_count)
+    assert scheduler.get_last_lr() == [0.003 / 4, 1 / 4]
+
+
+def train_with_accelerate() -> float:
+    job, accelerator = Job(), accelerate.Accelerator(cpu=True)
+    job.model, job.optimizer = accelerator.prepare(job.model, job.optimizer)
+    scheduler = accelerator.prepare(RoundScheduler(job.optimizer, lambda step_count: 0.5**step_count))
+    with job.open_lab(None, steps_per_round=2, scheduler=scheduler):
+        job.run_steps(2)
+    return job.optimizer.param_groups[0]["lr"]
+
+
+def test_optimizer_and_scheduler_may_be_prepared_by_accelerate(start_network: StartNetwork, tmp_path: Path) -> None:
+    nodes = start_network(INITIAL)
+    start_round(nodes[:3], 1)
+    with start_ranks(nodes[3], tmp_path, 1, train_with_accelerate) as wait_for_ranks:
+        assert wait_for_ranks() == [0.003 / 2]
 
 
 def test_late_lab_follows_steps_and_rollback(start_network: StartNetwork, binary: Path) -> None:

@@ -23,6 +23,7 @@ from pretrained import create_language_model
 from ranks import start_ranks
 from regression import INITIAL, Job
 from support import TIMEOUT_SECONDS, StartNetwork, start_thread
+from test_end_states import start_round
 from test_frameworks import RegressionModule
 from torch import distributed, nn
 from torch.distributed import fsdp
@@ -171,6 +172,27 @@ def test_job_publishes_and_stops_in_training_and_in_wait(
             endings, seconds = zip(*wait(), strict=True)
         assert set(endings) == {"exit"} or stack == "trainer with checkpoint"  # The Trainer's handler ends train().
         assert max(seconds) < MAX_SECONDS and node.create_client().get_status().published
+
+
+def terminate_long_evaluation() -> float:
+    signal_times: list[float] = []
+
+    def evaluate_model(_: nn.Module, round_number: int) -> None:
+        if round_number:
+            signal_times.append(time.monotonic())
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(2 * MAX_SECONDS)
+
+    with pytest.raises(SystemExit):
+        run_lightning("", lambda *_: None, {"steps_per_round": 3, "evaluate": evaluate_model})
+    return time.monotonic() - signal_times[0]
+
+
+def test_lightning_stops_inside_long_evaluation(start_network: StartNetwork, tmp_path: Path) -> None:
+    nodes = start_network(INITIAL)
+    start_round(nodes[:3], 1)
+    with start_ranks(nodes[3], tmp_path, 1, terminate_long_evaluation) as wait_for_ranks:
+        assert wait_for_ranks()[0] < MAX_SECONDS
 
 
 def exit_in_different_steps() -> None:

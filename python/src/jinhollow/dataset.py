@@ -1,7 +1,6 @@
 """Divides a data set among the labs anew in each round."""
 
 import hashlib
-import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -12,6 +11,7 @@ from jinhollow.reporter import logger
 from jinhollow.shard import Roster
 
 _FEISTEL_ROUND_COUNT = 4
+_MAX_WORKER_COUNT = 1024
 
 
 def permute_index(index: int, count: int, key: str) -> int:
@@ -57,6 +57,17 @@ class RoundDataset(IterableDataset[Any]):
         if self._ranks != (None, None) and (rank is None or not 0 <= rank < (rank_count or 0)):
             raise ValueError(f"rank is {rank} and rank_count is {rank_count}, expected 0 <= rank < rank_count")
         self._share: torch.Tensor | None = None  # The round, start and stop, in memory that worker processes share.
+        # By worker, the last round and the number of its items, so that a new iterator continues the share.
+        self._progress = torch.zeros(_MAX_WORKER_COUNT, 2, dtype=torch.int64, device="cpu").share_memory_()
+        self._given_rank_count, self._has_shared_batches = rank_count, False
+
+    def check_sharded_ranks(self, lab_rank_count: int, *, is_pipeline: bool) -> None:
+        """Record that the model is sharded over `lab_rank_count` ranks, of which several may need the same batch."""
+        if is_pipeline and not self._given_rank_count:
+            raise ValueError(
+                "pipeline stages need equal batches; pass the data-parallel rank and rank_count to RoundDataset"
+            )
+        self._has_shared_batches = (self._given_rank_count or lab_rank_count) < lab_rank_count
 
     def set_default_rank(self, rank: int, rank_count: int) -> None:
         if self._ranks == (None, None):
@@ -78,16 +89,20 @@ class RoundDataset(IterableDataset[Any]):
         if self._share is None:
             raise ValueError("the RoundDataset has no round yet; pass it to Lab or LabCallback as `dataset`")
         rank, rank_count, worker = self._ranks[0] or 0, self._ranks[1] or 1, get_worker_info()
-        first, stride = (
-            rank + rank_count * (worker.id if worker else 0),
-            rank_count * (worker.num_workers if worker else 1),
-        )
+        if worker and self._has_shared_batches:
+            raise ValueError(
+                "the workers of ranks that share batches would start a round at different items; "
+                "use DataLoader(items, sampler=RoundDataset(range(len(items)), ...)), or num_workers=0"
+            )
+        worker_index, worker_count = (worker.id, worker.num_workers) if worker else (0, 1)
+        progress = self._progress.numpy()[worker_index]
         while True:
             round_number, start, stop = self._share.tolist()
             epoch, round_index = divmod(round_number - 1, len(self._items) // self._round_size)
-            for position in itertools.count(first, stride):
-                if not round_number or int(self._share[0]) != round_number:
-                    break
+            while round_number and int(self._share[0]) == round_number:
+                item_count = int(progress[1]) if progress[0] == round_number else 0
+                progress[:] = round_number, item_count + 1
+                position = rank + rank_count * (worker_index + worker_count * item_count)
                 pass_index, offset = divmod(position, stop - start)
                 if position == stop - start and self._round_size < len(self._items):
                     logger.warning(

@@ -7,6 +7,7 @@ from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState,
 
 from jinhollow.callback import BaseCallback
 from jinhollow.errors import UnsupportedError
+from jinhollow.scheduler import unwrap_scheduler
 
 
 def _find_trainer() -> Trainer:
@@ -46,8 +47,7 @@ class LabCallback(BaseCallback, TrainerCallback):
 
         if (dataset := self._options.get("dataset")) is not None:
             dataset.set_default_rank(0, 1)  # The Trainer divides the batches among the ranks.
-        scheduler = getattr(kwargs["lr_scheduler"], "scheduler", kwargs["lr_scheduler"])  # Accelerate may wrap it.
-        self._open_lab(kwargs["model"], kwargs["optimizer"], [scheduler], log_metrics)
+        self._open_lab(kwargs["model"], kwargs["optimizer"], [unwrap_scheduler(kwargs["lr_scheduler"])], log_metrics)
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         assert self.lab

@@ -27,7 +27,7 @@ from jinhollow.probe import Probe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options
-from jinhollow.scheduler import RoundScheduler
+from jinhollow.scheduler import RoundScheduler, unwrap_scheduler
 from jinhollow.shard import Shard
 from jinhollow.termination import EXIT_CODE, INTERRUPT_SECONDS, watcher
 from jinhollow.waiter import wait_until_current
@@ -154,7 +154,7 @@ class Lab:
         """This lab's index among the members that train in `round`, and their number."""
         self._has_loaded_certified_weights = False
         self._evaluate, self._log_metrics, self._dataset = evaluate, log_metrics, dataset
-        self._schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
+        self._schedulers = list(map(unwrap_scheduler, scheduler if isinstance(scheduler, Sequence) else [scheduler]))
         self._loaded_round = self._logged_result_count = 0
         self._replicas = replicas = Replicas(model, process_group)
         self._control, self._model = replicas.control, replicas.model
@@ -166,13 +166,15 @@ class Lab:
         self._leader: Leader | None = None
         self._state, self._activity = _State.OPEN, _Activity.NONE
         self._exit_time = 0.0
-        if dataset is not None:
-            dataset.set_default_rank(self._control.rank, self._control.rank_count)
         watcher.add_owner(self, INTERRUPT_SECONDS if replicas.is_complete else _SHARDED_INTERRUPT_SECONDS)
         try:
             waiter = wait_until_current(self._control, client)
             model_options = ModelOptions(local, ties or {}, master_weights, recipe, model_directory)
             self._exchange = WeightExchange(self._optimizers, replicas, waiter, self._invalidate_weights, model_options)
+            if dataset is not None:
+                if not replicas.is_complete:
+                    dataset.check_sharded_ranks(self._control.rank_count, is_pipeline=replicas.is_pipeline)
+                dataset.set_default_rank(self._control.rank, self._control.rank_count)
             if waiter and self._exchange.host:
                 options = Options(
                     steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
@@ -186,7 +188,7 @@ class Lab:
         except BaseException:
             self.abort()
             raise
-        atexit.register(self._close_after_signal)
+        atexit.register(self._close_at_exit)
         self._hooks += self._exchange.register_hooks()
         on_divergence = partial(self._invalidate_weights, "GradScaler finds an overflow at every scale")
         self._hooks += self._optimizers.register_hooks(
@@ -255,7 +257,7 @@ class Lab:
     def abort(self) -> None:
         """Detach from the model, the optimizer and the node at once, and leave the weights as they are."""
         self._state = _State.DETACHED
-        atexit.unregister(self._close_after_signal)
+        atexit.unregister(self._close_at_exit)
         while self._hooks:
             self._hooks.pop().remove()
         if self._leader:
@@ -273,9 +275,18 @@ class Lab:
         else:
             self._exit_after_error()
 
+    def _close_at_exit(self) -> None:
+        if watcher.poll_signal():  # Otherwise a later atexit handler may call close().
+            self._exit_after_error()
+
     def _exit_after_error(self) -> None:
         try:
             self._close_after_signal()
+        except RuntimeError as error:
+            # A SIGTERM to the process group kills a DataLoader's workers, which raises once, wherever this thread is.
+            if not str(error).startswith("DataLoader worker"):
+                raise
+            self._exit_after_error()
         finally:
             self.abort()
 
@@ -286,8 +297,9 @@ class Lab:
         watcher.acknowledge_signal()
         self._control.is_connected = False
         if self._leader and self._replicas.is_complete:
-            if self._activity == _Activity.STEP:
-                self._exchange.end_step(0)
+            if self._activity == _Activity.STEP or self._leader.weights.pending_source:
+                self._exchange.end_step(0)  # The interrupted step or load has changed the weights.
+            self._state = _State.OPEN  # An interrupted termination starts again.
             self._run_actions()
         elif self._leader:
             self._leader.finish_upload()
@@ -305,10 +317,11 @@ class Lab:
     def _end_step(self, step_count: int | None) -> None:
         if self._activity == _Activity.RUN_STEP:
             return
-        self._has_loaded_certified_weights, self._activity = False, _Activity.NONE
+        self._has_loaded_certified_weights = False
         if self._state == _State.OPEN:
             self._exchange.end_step(step_count)
             self._call_leader(Leader.record_step, step_count)
+        self._activity = _Activity.NONE
         if step_count is not None:
             self._end_iteration()
 

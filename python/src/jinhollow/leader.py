@@ -37,6 +37,8 @@ class Leader:
 
     def begin_termination(self) -> None:
         self.schedule.begin_termination(time.monotonic())
+        if self.schedule.submission:  # An exception may have interrupted submit_snapshot. A duplicate is ignored.
+            self.synchronizer.submit_snapshot(self.schedule.submission)
 
     def choose_action(self) -> Action:
         """Return what to do next, after blocking for at most _WAIT_SECONDS, or for the rest of a write to the base."""

@@ -14,13 +14,13 @@ from jinhollow.termination import watcher
 from jinhollow.waiter import fetch_round
 
 
-def _remove_signal_broadcast(trainer: Trainer) -> None:
-    """Remove Lightning's own part of its SIGTERM handler, which keeps calling the program's.
-
-    With several ranks that part starts a collective operation wherever the signal arrives, and the job deadlocks.
-    """
-    handlers = getattr(signal.getsignal(signal.SIGTERM), "signal_handlers", [])
-    handlers[:] = [handler for handler in handlers if handler != trainer._signal_connector._sigterm_notifier_fn]
+def _adapt_signal_handler(trainer: Trainer) -> None:
+    """Change Lightning's own part of its SIGTERM handler, which keeps calling the program's."""
+    connector, handlers = trainer._signal_connector, getattr(signal.getsignal(signal.SIGTERM), "signal_handlers", [])
+    if all(getattr(handler, "__self__", None) is connector for handler in handlers):
+        handlers.append(watcher.interrupt_program)  # Lightning would wait for the end of the batch.
+    if trainer.world_size > 1:  # This part starts a collective operation wherever the signal arrives, and deadlocks.
+        handlers[:] = [handler for handler in handlers if handler != connector._sigterm_notifier_fn]
 
 
 class LabCallback(BaseCallback, Callback):
@@ -53,8 +53,7 @@ class LabCallback(BaseCallback, Callback):
                 logger.log_metrics(metrics, trainer.global_step)
 
         schedulers = [config.scheduler for config in trainer.lr_scheduler_configs]
-        if trainer.world_size > 1:
-            _remove_signal_broadcast(trainer)
+        _adapt_signal_handler(trainer)
         self._open_lab(pl_module, trainer.optimizers, schedulers, log_metrics)
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1

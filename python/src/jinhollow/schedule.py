@@ -114,8 +114,8 @@ class Schedule:
             self._weights.forget_steps()
             return None
         self.submission = Submission(self.round.number, self._weights.step_count, self.update != Update.PENDING)
-        self._weights.record_snapshot()
         self.update, self._snapshot_time = Update.SUBMITTED, now
+        self._weights.record_snapshot()
         if self.phase == Phase.CLOSING:
             self.phase = Phase.DRAINING
         return self.submission

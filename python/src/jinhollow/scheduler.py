@@ -19,6 +19,7 @@ class RoundScheduler(LRScheduler):
         self.model_step_count: int | None = None
         self._compute_factor = compute_factor
         super().__init__(optimizer)
+        optimizer = getattr(optimizer, "optimizer", optimizer)  # Accelerate's wrapper has no hooks.
         optimizer.register_step_pre_hook(torch.compiler.disable(self._prepare_step))
 
     def set_model_step_count(self, model_step_count: int) -> None:
@@ -27,6 +28,7 @@ class RoundScheduler(LRScheduler):
 
     def step(self, epoch: int | None = None) -> None:
         factor = self._compute_factor(self.model_step_count or 0)
+        self.base_lrs += [float(group["lr"]) for group in self.optimizer.param_groups[len(self.base_lrs) :]]
         self._last_lr = [base_rate * factor for base_rate in self.base_lrs]
         for group, rate in zip(self.optimizer.param_groups, self._last_lr, strict=True):
             if isinstance(group["lr"], torch.Tensor):  # A CUDA graph or a compiled step reads this memory.
@@ -44,3 +46,8 @@ class RoundScheduler(LRScheduler):
         if self.model_step_count is None:
             raise ValueError("the RoundScheduler has no certified progress; pass it to Lab as `scheduler`")
         self.step()  # The optimizer may have loaded the learning rate of a checkpoint.
+
+
+def unwrap_scheduler(scheduler: Any) -> Any:
+    """Return the scheduler inside a result of accelerator.prepare, or `scheduler`."""
+    return getattr(scheduler, "scheduler", scheduler)

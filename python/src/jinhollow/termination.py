@@ -74,9 +74,13 @@ class _Watcher:
         if not self._owners:  # The last owner was removed by another thread.
             self._remove_hooks()
             signal.raise_signal(signal.SIGTERM)
-        self._has_signal = True
-        if self._is_acknowledged:
+        self.interrupt_program()
+
+    def interrupt_program(self, *_: object) -> None:
+        """A signal handler that raises SystemExit unless an owner acknowledges the signal in time."""
+        if self._is_acknowledged or not self._owners:
             return
+        self._has_signal = True
         if self._interrupt_time is None:
             self._interrupt_time = time.monotonic() + (seconds := max(self._owners.values()))
             threading.Thread(target=self._repeat_signal, args=(seconds,), name="jinhollow-sigterm", daemon=True).start()
