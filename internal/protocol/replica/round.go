@@ -65,9 +65,8 @@ type round struct {
 	// The other fields are those of a full node. consensus is that of gossip.
 	gossip    gossip.Protocol
 	consensus *consensus.Round
-	// suspended is the last argument of transfer.SetFlooders. hasReleasedPeers says that the round has lacked a quorum without them.
-	suspended        []genesis.Participant
-	hasReleasedPeers bool
+	// suspended is the last argument of transfer.SetFlooders.
+	suspended []genesis.Participant
 	// closingProof holds the NoteClosed of the first f+1 creators.
 	closingProof gossip.ClosingProof
 	// onlineCount full nodes have announced that they sign round 1.

@@ -17,19 +17,19 @@ func (r *Replica) recordOffences(output *machine.Output) {
 	}
 }
 
-// updateSuspensions tells the driver and dispersal whom a full node suspends. A round that stalls without a quorum releases
-// all of them until its end, because one may be correct.
+// updateSuspensions tells the driver and dispersal whom a full node suspends.
 func (r *Replica) updateSuspensions() {
 	round := r.round
 	if round == nil {
 		return
 	}
 	var suspended []genesis.Participant
-	if round.gossip != nil && !round.hasReleasedPeers {
+	if round.gossip != nil {
 		suspended = r.roster.offenders.ListSuspended(round.Round, round.consensus.HasForks())
 	}
-	if len(suspended) > 0 && round.state > stateOpen && r.lacksQuorum() {
-		suspended, round.hasReleasedPeers = nil, true
+	if len(suspended) > 0 && round.state > stateOpen && r.needsSuspendedPeers() {
+		suspended = nil
+		r.roster.offenders.Release(round.Round, round.consensus.HasForks())
 	}
 	if !slices.Equal(suspended, round.suspended) {
 		round.suspended = suspended
@@ -41,8 +41,10 @@ func (r *Replica) updateSuspensions() {
 	}
 }
 
-func (r *Replica) lacksQuorum() bool {
+// needsSuspendedPeers reports whether the round lacks a quorum, to which one of them may belong. Saturated CPUs also stall
+// a round, so a peer that offends again after its release is needed only once the round is overdue.
+func (r *Replica) needsSuspendedPeers() bool {
 	quorum := r.round.Config.Quorum()
 	count, _ := findBlockingStep(r.round.consensus.GetStatus(), quorum)
-	return count < quorum && r.round.gossip.IsStalled(r.now) || r.isOverdue()
+	return count < quorum && r.round.gossip.IsStalled(r.now) && !r.roster.offenders.HasReleased(r.round.Round) || r.isOverdue()
 }

@@ -25,11 +25,13 @@ type Offenders struct {
 	costs       map[genesis.Participant]int
 	invalid     map[genesis.Participant]bool
 	suspensions certificate.Bans
+	// releaseRound is the round of the last Release.
+	releaseRound uint64
 }
 
 // NewOffenders returns an empty record for the rounds of config. base holds the base neighbours for gossip.
 func NewOffenders(config *genesis.Config, base []genesis.Participant) *Offenders {
-	return &Offenders{config, base, map[genesis.Participant]int{}, map[genesis.Participant]bool{}, certificate.Bans{}}
+	return &Offenders{config: config, base: base, costs: map[genesis.Participant]int{}, invalid: map[genesis.Participant]bool{}, suspensions: certificate.Bans{}}
 }
 
 // AddCost takes a machine.Charge for the redundant gossip of peer.
@@ -40,9 +42,9 @@ func (o *Offenders) AddCost(peer genesis.Participant, cost int) {
 // MarkInvalid says that peer has sent invalid gossip.
 func (o *Offenders) MarkInvalid(peer genesis.Participant) { o.invalid[peer] = true }
 
-// listOffenders returns those of round that no earlier one has suspended, in ascending order. Nobody is a flooder if too many base neighbours seem to be: the cause is
+// listOffenders returns those since the start of the round or its last Release, in ascending order. Nobody is a flooder if too many base neighbours seem to be: the cause is
 // then this node, which requests duplicates under overload. Nor after a fork, because forkers can make a correct neighbour relay events that this node discards.
-func (o *Offenders) listOffenders(round uint64, hasForks bool) (peers []genesis.Participant) {
+func (o *Offenders) listOffenders(hasForks bool) (peers []genesis.Participant) {
 	baseCount := 0
 	for peer, cost := range o.costs {
 		if cost >= MinFloodCost && !o.invalid[peer] && !hasForks {
@@ -54,25 +56,38 @@ func (o *Offenders) listOffenders(round uint64, hasForks bool) (peers []genesis.
 	if baseCount > min(o.config.FaultBound(), maxFlooderCount) {
 		peers = nil
 	}
-	peers = slices.Sorted(slices.Values(slices.AppendSeq(peers, maps.Keys(o.invalid))))
-	return slices.DeleteFunc(peers, func(peer genesis.Participant) bool { return o.suspensions.IsBanned(peer, round) })
+	return slices.Sorted(slices.Values(slices.AppendSeq(peers, maps.Keys(o.invalid))))
 }
 
 // EndRound extends the suspension of the offenders of round to the following rounds.
 func (o *Offenders) EndRound(round uint64, hasForks bool) {
-	for _, peer := range o.listOffenders(round, hasForks) {
-		o.suspensions[peer] = o.suspensions[peer].Escalate(round, o.config.Settings.BanRounds)
+	for _, peer := range o.listOffenders(hasForks) {
+		if ban := o.suspensions[peer]; ban.LastRound < round {
+			o.suspensions[peer] = ban.Escalate(round, o.config.Settings.BanRounds)
+		}
 	}
 	clear(o.costs)
 	clear(o.invalid)
 }
 
+// Release lifts all suspensions for the rest of round, except of the peers that offend again.
+func (o *Offenders) Release(round uint64, hasForks bool) {
+	o.EndRound(round, hasForks)
+	o.releaseRound = round
+}
+
+// HasReleased reports whether Release has run in round.
+func (o *Offenders) HasReleased(round uint64) bool { return o.releaseRound == round }
+
 // ListSuspended returns the peers that are suspended in the open round. Of more than f, one is correct, so it omits the earliest offenders.
 func (o *Offenders) ListSuspended(round uint64, hasForks bool) []genesis.Participant {
-	earlier := slices.DeleteFunc(slices.Sorted(maps.Keys(o.suspensions)), func(peer genesis.Participant) bool { return !o.suspensions.IsBanned(peer, round) })
+	peers := o.listOffenders(hasForks)
+	earlier := slices.DeleteFunc(slices.Sorted(maps.Keys(o.suspensions)), func(peer genesis.Participant) bool {
+		return !o.suspensions.IsBanned(peer, round) || o.HasReleased(round) || slices.Contains(peers, peer)
+	})
 	slices.SortStableFunc(earlier, func(a, b genesis.Participant) int {
 		return cmp.Compare(o.suspensions[b].PunishedRound, o.suspensions[a].PunishedRound)
 	})
-	peers := append(o.listOffenders(round, hasForks), earlier...)
+	peers = append(peers, earlier...)
 	return peers[:min(len(peers), o.config.FaultBound())]
 }

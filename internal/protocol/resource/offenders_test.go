@@ -62,3 +62,27 @@ func TestEarliestOffenderIsReleasedBeyondTheFaultBound(t *testing.T) {
 		t.Errorf("%v are suspended, expected %v", o.ListSuspended(3, false), expected)
 	}
 }
+
+// Peers 0 and 1 offend in round 1, and peer 2 in round 2. Peers 1 and 2 go on after the release.
+func TestReleasedPeerIsSuspendedOnlyIfItOffendsAgain(t *testing.T) {
+	o := newTestOffenders()
+	requireSuspended := func(round uint64, expected ...genesis.Participant) {
+		t.Helper()
+		if actual := slices.Sorted(slices.Values(o.ListSuspended(round, false))); !slices.Equal(actual, expected) {
+			t.Errorf("%v are suspended in round %d, expected %v", actual, round, expected)
+		}
+	}
+	o.MarkInvalid(0)
+	o.MarkInvalid(1)
+	o.EndRound(1, false)
+	o.AddCost(2, MinFloodCost)
+	o.Release(2, false)
+	requireSuspended(2)
+	o.AddCost(1, MinFloodCost)
+	o.AddCost(2, MinFloodCost)
+	requireSuspended(2, 1, 2)
+	o.EndRound(2, false)
+	requireSuspended(3, 0, 1, 2)
+	requireSuspended(6, 2)
+	requireSuspended(7)
+}

@@ -72,7 +72,7 @@ publish = [{median = "20s"}]
 host = [{nodes = "full", fsync_delay = %q}]
 `, fsyncDelay)).run(t.Context())
 		for _, violation := range report.Violations {
-			if fsyncDelay <= time.Second || violation.Promise != history.PromiseLiveness {
+			if fsyncDelay <= time.Second || !strings.Contains(violation.String(), "were connected and held no") {
 				t.Errorf("fsync_delay %v: %v", fsyncDelay, violation)
 			}
 		}
@@ -148,5 +148,35 @@ fault = [{kind = "kill", nodes = "0", round = 3, offset = "5s", duration = "10m"
 	}
 	if report := r.run(t.Context()); len(report.Rounds) != 4 || len(report.Violations) > 0 {
 		t.Errorf("%d of 4 rounds have finished, with the violations %v", len(report.Rounds), report.Violations)
+	}
+}
+
+// The pause of node 0 stalls round 2, as saturated CPUs would, and the others release the flooders.
+func TestFlooderIsSuspendedAgainAfterItsRelease(t *testing.T) {
+	s, err := scenario.Parse([]byte(`
+labs = 9
+full_nodes = 7
+rounds = 2
+genesis = {round_period = "2m"}
+model = {parameters = 100_000, trainer = "synthetic"}
+link = [{round_trip = "100ms"}]
+publish = [{median = "20s"}, {nodes = "8", skip = true}]
+adversary = [{kind = "repeat_messages", nodes = "5-6"}]
+fault = [{kind = "pause", nodes = "0-1", round = 2, offset = "110s", duration = "40s"}]
+`), scenario.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var trace strings.Builder
+	report, err := RunScenario(t.Context(), s, &trace)
+	if err != nil || len(report.Violations) > 0 {
+		t.Fatalf("the error is %v, and the violations are %v", err, report.Violations)
+	}
+	var lists []string
+	for _, match := range regexp.MustCompile(`peers suspended.* node=2 round=2 peers=(.*)`).FindAllStringSubmatch(trace.String(), -1) {
+		lists = append(lists, strings.Trim(match[1], `"[]`))
+	}
+	if !slices.Contains(lists, "") || lists[len(lists)-1] != "5 6" {
+		t.Errorf("node 2 suspends %q in round 2, expected a release and then both flooders", lists)
 	}
 }
