@@ -288,8 +288,14 @@ func (r *recoveryRun) newTrainer(lab *nodetest.Lab, p *process, random *rand.Ran
 		if round = status.Round; status.Published || time.Now().Before(publishTime) {
 			return
 		}
-		decidedRound := p.GetStatus().DecidedRound
-		_, err := p.Publish(r.ctx, round, lab.BuildUpdate(round, uint64(random.Uint32())))
+		decidedRound, ownDecidedRound := r.reference.GetStatus().DecidedRound, p.GetStatus().DecidedRound
+		header, err := p.Publish(r.ctx, round, lab.BuildUpdate(round, uint64(random.Uint32())))
+		if err == nil && ownDecidedRound < round && round <= decidedRound {
+			// A cut-off light node queues the update, and must report it as late once it has the table.
+			if err = p.WaitForDecision(r.ctx, round); err == nil {
+				_, err = p.GetUpdateState(header)
+			}
+		}
 		if err == nil && round <= decidedRound || errors.Is(err, node.ErrInvalidUpdate) {
 			r.T.Errorf("lab %d answers an update of round %d with error %v after round %d was decided", lab.Index, round, err, decidedRound)
 		}

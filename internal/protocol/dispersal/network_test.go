@@ -58,7 +58,7 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 	cheaters := formatAdversary("withhold", "40-44") + formatAdversary("withhold_key", "45-49") + formatAdversary("drip", "50-58")
 	for _, test := range []struct {
 		name, suffix string
-		// maxSeconds counts from the last publish to the decision, in the last round. maxShare is that of the published bytes at the busiest node.
+		// maxSeconds counts from the last publish to the decision. maxShare is that of the published bytes at the busiest node.
 		maxSeconds, maxShare float64
 	}{
 		{"no faults", "", 32, 0.43},
@@ -74,19 +74,21 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			// An update that keeps arriving holds round 1 for the grace period, and the backoff bounds round 2.
-			roundCount := 1
-			if strings.Contains(test.suffix, "drip") || strings.Contains(test.suffix, "slow_serve") {
-				roundCount = 2
+			maxSeconds := []float64{test.maxSeconds}
+			if strings.Contains(test.suffix, "drip") {
+				maxSeconds = []float64{history.FinalityLimit.Seconds(), test.maxSeconds}
 			}
-			report := simulateRounds(t, uint64(roundCount), test.suffix)
-			round := report.Rounds[roundCount-1]
-			if len(report.Violations) > 0 || round.TimelyHonestCount < 41 || round.TimelyHonestAcceptedCount < round.TimelyHonestCount {
-				t.Errorf("%d of %d honest updates are accepted: %v",
-					round.TimelyHonestAcceptedCount, round.TimelyHonestCount, report.Violations)
-			}
-			seconds, share := round.PublishToDecisionSeconds.Max, round.PayloadBytesReceived.Max/publishedBytes
-			if t.Logf("%.1f s, %.2f of the bytes", seconds, share); seconds > test.maxSeconds || share > test.maxShare {
-				t.Errorf("expected at most %v s and %v of the bytes", test.maxSeconds, test.maxShare)
+			report := simulateRounds(t, uint64(len(maxSeconds)), test.suffix)
+			for index, limit := range maxSeconds {
+				round := report.Rounds[index]
+				if len(report.Violations) > 0 || round.TimelyHonestCount < 41 || round.TimelyHonestAcceptedCount < round.TimelyHonestCount {
+					t.Errorf("%d of %d honest updates are accepted: %v",
+						round.TimelyHonestAcceptedCount, round.TimelyHonestCount, report.Violations)
+				}
+				seconds, share := round.PublishToDecisionSeconds.Max, round.PayloadBytesReceived.Max/publishedBytes
+				if t.Logf("%.1f s, %.2f of the bytes", seconds, share); seconds > limit || share > test.maxShare {
+					t.Errorf("expected at most %v s and %v of the bytes in round %d", limit, test.maxShare, round.Round)
+				}
 			}
 		})
 	}

@@ -11,9 +11,11 @@ import (
 // The other light lab does not publish, so the round closes at its deadline.
 type restartCase struct {
 	publishLead, killOffset, downtime string
+	// mayBeLate says that the outage and the reconnection leave about 3 s or more without progress after the closing.
+	mayBeLate bool
 }
 
-// requireAccepted runs the case with a straggler_timeout above the outage. At the default, the update may be rejected.
+// requireAccepted runs the case with a straggler_timeout above the outage. At the default, the update may be rejected if mayBeLate.
 func (c restartCase) requireAccepted(t *testing.T, fullNodeCount int, roundTrip string) {
 	const format = `
 seed = 3
@@ -29,7 +31,7 @@ fault = [{kind = "kill", nodes = "%[1]d", round = 2, trigger = "publish", offset
 		t.Run(timeout, func(t *testing.T) {
 			report := simulateScenario(t, 2, fmt.Sprintf(format, fullNodeCount, fullNodeCount+1, fullNodeCount+2, roundTrip, c.publishLead, c.killOffset, c.downtime, timeout))
 			decision := report.Rounds[1].Decisions[fullNodeCount]
-			if decision.Outcome != certificate.OutcomeAccept && (timeout != "3s" || decision.Reason != "rejected") || len(report.Violations) > 0 {
+			if decision.Outcome != certificate.OutcomeAccept && (timeout != "3s" || !c.mayBeLate || decision.Reason != "rejected") || len(report.Violations) > 0 {
 				t.Errorf("the decision is %+v with violations %v, expected accept, or rejected at the default timeout", decision, report.Violations)
 			}
 		})
@@ -42,11 +44,11 @@ func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 		t.Skip("slow test")
 	}
 	for name, test := range map[string]restartCase{
-		"reconnects at the closing":       {"8400ms", "100ms", "8200ms"},
-		"down for 2.5 s after its key":    {"1500ms", "2400ms", "2500ms"},
-		"down for 4.1 s after its key":    {"1500ms", "2400ms", "4100ms"},
-		"few chunks before the failure":   {"500ms", "1400ms", "4100ms"},
-		"down for 6 s across the closing": {"3s", "1s", "6s"},
+		"reconnects at the closing":       {"8400ms", "100ms", "8200ms", false},
+		"down for 2.5 s after its key":    {"1500ms", "2400ms", "2500ms", true},
+		"down for 4.1 s after its key":    {"1500ms", "2400ms", "4100ms", true},
+		"few chunks before the failure":   {"500ms", "1400ms", "4100ms", true},
+		"down for 6 s across the closing": {"3s", "1s", "6s", true},
 	} {
 		for _, fullNodeCount := range []int{4, 13, 31} {
 			t.Run(fmt.Sprintf("%s with %d full nodes", name, fullNodeCount), func(t *testing.T) { test.requireAccepted(t, fullNodeCount, "60ms") })
@@ -59,7 +61,7 @@ func TestRestartedLabOnLongPathsLosesNoUpdate(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
+	restartCase{"8400ms", "100ms", "11200ms", true}.requireAccepted(t, 31, "250ms")
 }
 
 // The lab has sent about half of its update at 1.5 Mbit/s when the outage begins. A kill also discards the segments in flight, as

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -181,7 +182,8 @@ func (u *uplink) requestSegments(peer genesis.Participant, message *Message) {
 	}
 }
 
-// Each case runs from a process's first upload on. maxPause is within the straggler timeout of 3 s, and applies like maxDelay once the window is known.
+// Each case runs from a lab's first upload on. maxPause is within the straggler timeout of 3 s. Until the window is known, stalled links
+// look like the slowest uplink. The upload must then end within the advised lead, and pause for less than an early round waits.
 func TestUploadIsSentAboutOnceAndNeverPausesForLong(t *testing.T) {
 	const maxPause = 2500 * millisecond
 	repeatKind := func(kind receiverKind, count int) []receiverKind { return slices.Repeat([]receiverKind{kind}, count) }
@@ -212,11 +214,15 @@ func TestUploadIsSentAboutOnceAndNeverPausesForLong(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			u := newUplink(t, test.parameterCount, test.mbit, test.kinds...)
 			for round := range 4 {
+				delayLimit, pauseLimit := test.maxDelay, maxPause
+				if round == 0 && slices.Contains(test.kinds, stalled) {
+					delayLimit, pauseLimit = min(u.GetPublishLead()-u.getUploadTime(test.mbit), timing.LongStragglerTimeout), timing.LongStragglerTimeout
+				}
 				u.runRound()
 				copies, delay := float64(u.sentCount)/float64(u.Geometry.SegmentCount), u.duration-u.getUploadTime(test.mbit)
-				if copies > test.maxCopies || round > 0 && (delay > test.maxDelay || u.longestPause > maxPause) {
+				if copies > test.maxCopies || delay > delayLimit || u.longestPause > pauseLimit {
 					t.Errorf("round %d sends %.2f copies with a delay of %v and a pause of %v, expected at most %v, %v and %v",
-						round, copies, delay, u.longestPause, test.maxCopies, test.maxDelay, maxPause)
+						round, copies, delay, u.longestPause, test.maxCopies, delayLimit, pauseLimit)
 				}
 			}
 		})
@@ -269,5 +275,72 @@ func TestEachReceivedSegmentIsConfirmedOnce(t *testing.T) {
 	}
 	if expected := 2 * primaryChunks.Count(); confirmedCount != expected {
 		t.Errorf("%d segments are confirmed, expected %d", confirmedCount, expected)
+	}
+}
+
+// See journal/bugs/bug-reset-deadlocks-upload.md.
+func TestUploadResumesAfterAConnectionReset(t *testing.T) {
+	for name, isFull := range map[string]bool{"full node": true, "light node": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, isFull, 1000)
+			peers := f.neighbors
+			f.connect(peers...)
+			f.Release(f.now, Key{ID: getPayloadID(f.Self)})
+			// serveOffers makes each peer request its offer, and acknowledge it once it was sent that many chunks.
+			serveOffers := func() {
+				for _, peer := range peers {
+					if offer := f.getOffer(peer); f.sentCounts[peer] < offer.Count() {
+						f.receive(peer, Message{Requests: listSegments(offer, f.Self)})
+					} else if offer != 0 {
+						f.announce(peer, offer, f.Self)
+					}
+				}
+			}
+			f.advance(100 * millisecond)
+			serveOffers()
+			if f.advance(1800 * millisecond); len(f.sentCounts) == 0 || !f.publisher.isUploading() {
+				t.Fatalf("sentCounts is %v before the reset, expected segments in flight", f.sentCounts)
+			}
+			// Each reset loses the chunks in flight.
+			for _, peer := range peers {
+				f.machine.RemovePeer(f.now, peer)
+				delete(f.messages, peer)
+				delete(f.sentCounts, peer)
+				f.connect(peer)
+			}
+			for end := f.now + time.Second; f.now < end; f.advance(100 * millisecond) {
+				serveOffers()
+			}
+			if f.publisher.isUploading() {
+				t.Errorf("%d of %d chunks are acknowledged 1 s after the reset", f.publisher.publication.acknowledged.Count(), f.Geometry.ChunkCount)
+			}
+		})
+	}
+}
+
+func TestReassignedChunksAreWithdrawn(t *testing.T) {
+	for _, interval := range []time.Duration{0, 100 * millisecond} {
+		f := newFixture(t, false, 1000)
+		peers := f.neighbors
+		f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+		for _, peer := range peers {
+			f.connect(peer)
+			f.advance(interval)
+		}
+		f.advance(100 * millisecond)
+		for _, peer := range peers {
+			var available update.ChunkSet
+			for _, message := range f.messages[peer] {
+				for _, index := range message.Rejections.All() {
+					available &^= 1 << index
+				}
+				for _, index := range message.Announcements.All() {
+					available |= 1 << index
+				}
+			}
+			if expected := f.findPeer(peer).assigned; available != expected {
+				t.Errorf("interval %v: the messages to node %d offer %#x, expected %#x", interval, peer, available, expected)
+			}
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
@@ -87,7 +88,10 @@ func checkPublishes(ctx context.Context, scenarioText string, counts *publishCou
 		delay := drawDuration(r.random, publishWindow*6/5)
 		publish := func() {
 			counts.total.Add(1)
-			if status := n.getStatus(); status.IsCurrent && status.Round == event.Round && status.NotSigningReason == "" && status.TimeToDeadline >= status.PublishLead {
+			// A longer advice must not shrink the set of updates under test.
+			status := n.getStatus()
+			lead := min(status.PublishLead, timing.Defaults.GetSchedule(n.storage.GetConfig(event.Round), certificate.PeriodState{}).LastHeaderWindow())
+			if status.IsCurrent && status.Round == event.Round && status.NotSigningReason == "" && status.TimeToDeadline >= lead {
 				advised = append(advised, publication{int(n.id), event.Round, n.Now()})
 			}
 			n.publish(event.Round, qualityGood, func(err error) {
@@ -148,8 +152,8 @@ func TestAdvisedUpdatesAreAccepted(t *testing.T) {
 	})
 	total, advisedCount, lateCount := counts.total.Load(), counts.advised.Load(), counts.late.Load()
 	t.Logf("%d publishes: %d as advised and accepted, %d refused", total, advisedCount, lateCount)
-	if total < int64(*minPublishCount) || advisedCount < total/5 || lateCount < total/10 {
-		t.Errorf("expected %d publishes, a fifth as advised and a tenth refused", *minPublishCount)
+	if total < int64(*minPublishCount) || advisedCount < total/4 || lateCount < total/10 {
+		t.Errorf("expected %d publishes, a quarter as advised and a tenth refused", *minPublishCount)
 	}
 }
 

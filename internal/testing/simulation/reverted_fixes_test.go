@@ -108,3 +108,27 @@ func requireSeedPasses(t *testing.T, replayLine string, drawSeed func(seed uint6
 		t.Errorf("seed %d also fails without the mutant: %v", seed, err)
 	}
 }
+
+// Each mutant loses the update of a connected lab that publishes as advised, and only the history checker can notice it.
+func TestMutantsThatLoseAnAdvisedUpdateFailTheChecker(t *testing.T) {
+	for reason, edit := range map[string][3]string{
+		"missing":  {"replica/describe.go", "status.PublishLead = r.getPublishLead()", "status.PublishLead = 1"},
+		"rejected": {"dispersal/send_window.go", "return w.getLoad(p) <=", "return w.Self != 8 && w.getLoad(p) <="},
+	} {
+		buildMutant("an advised update is "+reason, [][3]string{edit}).Check(t, "lost were those of labs [-,0-9]+, the first as "+reason,
+			"-run", "TestAdvisedLabsSatisfyTheChecker$", ".")
+	}
+}
+
+func TestAdvisedLabsSatisfyTheChecker(t *testing.T) {
+	report := parseScenarioRun(t, `
+labs = 9
+full_nodes = 7
+rounds = 1
+link = [{round_trip = "100ms"}]
+publish = [{median = "1s"}, {nodes = "7", skip = true}, {nodes = "8", advised = true, median = "0s"}]
+`).run(t.Context())
+	if len(report.Violations) > 0 {
+		t.Error(report.Violations)
+	}
+}
