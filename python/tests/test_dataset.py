@@ -1,6 +1,7 @@
 """RoundDataset gives the labs disjoint data in every round, whatever the roster was before."""
 
 import itertools
+import multiprocessing
 import os
 import random
 from collections import defaultdict
@@ -82,6 +83,19 @@ def test_new_iterator_continues_share(worker_count: int) -> None:
     assert len(items) == 30 and items <= set(list_share(1, roster, 1000, 100))
     dataset.set_round(2, roster)
     assert list(itertools.islice(loader, 10)) == list_share(2, roster, 1000, 100)[:10]
+
+
+@pytest.mark.quick
+def test_ranks_that_one_process_starts_have_their_own_positions() -> None:
+    dataset, roster = RoundDataset(range(1000), 100), Roster((1, 1), 0)
+
+    def draw_items() -> list[int]:
+        dataset.set_round(1, roster)
+        return list(itertools.islice(dataset, 10))
+
+    (other_rank := multiprocessing.get_context("fork").Process(target=draw_items)).start()
+    other_rank.join()
+    assert draw_items() == list_share(1, roster, 1000, 100)[:10]
 
 
 def draw_batches_in_pipeline() -> list[int]:

@@ -1,6 +1,7 @@
 """After SIGTERM a job publishes its steps, whichever function of the client an exception interrupts.
 
 The exception is that of the program's handler, or that of a DataLoader whose workers have died of the same signal.
+The handler runs twice if both a batch system and torchrun send the signal.
 """
 
 import contextlib
@@ -40,8 +41,8 @@ class MemoryClient(jinhollow.Client):
         return jinhollow.Status(number, "open", number - 1, str(number), 100, 0, False, **times)
 
     def get_json(self, path: str, wait: float = 0) -> Any:
-        tensors = [{"name": "weight", "shape": [4]}]
-        return {"settings": {"state": "running"}, "members": [{}], "model": {"tensors": tensors}}
+        model = {"tensors": [{"name": "weight", "shape": [4]}]}
+        return {"settings": {"state": "running"}, "members": [{}], "model": model, "round_period_seconds": 120}
 
     def get_recipe(self, wait: float = 0) -> bytes:
         return b"{}"
@@ -65,7 +66,7 @@ def run_job(cause: str, interrupted_call: tuple[str, str] | None) -> tuple[list[
     def trace_call(frame: FrameType, *_: object) -> None:
         if frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY) and "<" not in frame.f_code.co_qualname:
             calls.append((frame.f_back.f_code.co_qualname, frame.f_code.co_qualname))
-            if calls[-1] == interrupted_call and cause == "handler":
+            if calls[-1] == interrupted_call and "worker" not in cause:
                 signal.raise_signal(signal.SIGTERM)
             elif calls[-1] == interrupted_call:
                 raise RuntimeError("DataLoader worker (pid 1) is killed by signal: Terminated. ")
@@ -97,7 +98,7 @@ def restore_handler(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
-@pytest.mark.parametrize("cause", ["handler", "worker", "handler and worker"])
+@pytest.mark.parametrize("cause", ["handler", "worker", "handler and worker", "handler twice"])
 def test_steps_are_published_after_exception_in_any_function(cause: str) -> None:
     step_counts, calls = run_job(cause, None)
     calls = calls[: next((index for index, call in enumerate(calls) if call[1] == "Lab.abort"), None)]

@@ -56,9 +56,9 @@ class RoundDataset(IterableDataset[Any]):
             raise ValueError(f"items_per_round is {self._round_size}, expected 1 to the {len(items)} of items")
         if self._ranks != (None, None) and (rank is None or not 0 <= rank < (rank_count or 0)):
             raise ValueError(f"rank is {rank} and rank_count is {rank_count}, expected 0 <= rank < rank_count")
-        self._share: torch.Tensor | None = None  # The round, start and stop, in memory that worker processes share.
-        # By worker, the last round and the number of its items, so that a new iterator continues the share.
-        self._progress = torch.zeros(_MAX_WORKER_COUNT, 2, dtype=torch.int64, device="cpu").share_memory_()
+        # In memory that a rank shares with its workers: the round, start and stop, and then for each worker its last
+        # round and the number of its items in that round, so that a new iterator continues the share.
+        self._share: torch.Tensor | None = None
         self._given_rank_count, self._has_shared_batches = rank_count, False
 
     def check_sharded_ranks(self, lab_rank_count: int, *, is_pipeline: bool) -> None:
@@ -79,7 +79,7 @@ class RoundDataset(IterableDataset[Any]):
         if not share and roster.weights[roster.participant]:
             raise ValueError(f"a round has {self._round_size} items, of which this lab's weight gives it none")
         if self._share is None:
-            self._share = torch.zeros(3, dtype=torch.int64, device="cpu").share_memory_()
+            self._share = torch.zeros(3 + 2 * _MAX_WORKER_COUNT, dtype=torch.int64, device="cpu").share_memory_()
         if share:  # A removed lab still loads its last model.
             self._share[0] = 0  # A reader waits while the round is 0.
             self._share[1], self._share[2] = share.start, share.stop
@@ -95,9 +95,9 @@ class RoundDataset(IterableDataset[Any]):
                 "use DataLoader(items, sampler=RoundDataset(range(len(items)), ...)), or num_workers=0"
             )
         worker_index, worker_count = (worker.id, worker.num_workers) if worker else (0, 1)
-        progress = self._progress.numpy()[worker_index]
+        progress = self._share[3:].view(-1, 2)[worker_index].numpy()
         while True:
-            round_number, start, stop = self._share.tolist()
+            round_number, start, stop = self._share[:3].tolist()
             epoch, round_index = divmod(round_number - 1, len(self._items) // self._round_size)
             while round_number and int(self._share[0]) == round_number:
                 item_count = int(progress[1]) if progress[0] == round_number else 0

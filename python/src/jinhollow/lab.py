@@ -282,9 +282,9 @@ class Lab:
     def _exit_after_error(self) -> None:
         try:
             self._close_after_signal()
-        except RuntimeError as error:
-            # A SIGTERM to the process group kills a DataLoader's workers, which raises once, wherever this thread is.
-            if not str(error).startswith("DataLoader worker"):
+        except (SystemExit, RuntimeError) as error:
+            # A repeated SIGTERM, or one that has killed a DataLoader's workers, raises wherever this thread is.
+            if isinstance(error, RuntimeError) and not str(error).startswith("DataLoader worker"):
                 raise
             self._exit_after_error()
         finally:
