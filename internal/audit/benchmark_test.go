@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // BenchmarkRound600 times one full node's whole audit of a round of 600 updates, with a full history.
@@ -31,9 +32,10 @@ func BenchmarkRound600(b *testing.B) {
 				var round *testRound
 				measureTime(&auditTime, func() { round = f.openRound() })
 				for participant := range genesis.Participant(len(table)) {
+					header := certificate.Header{Participant: participant, PayloadHash: signing.Sum(signing.Message(nil).Uint64(f.random.Uint64()))}
 					for stripe, piece := range pieces[:size.pieceCount] {
 						f.randomizeBlocks(piece, round.sampler.starts[stripe])
-						measureTime(&auditTime, func() { round.AddPiece(certificate.Header{Participant: participant}, stripe, piece) })
+						measureTime(&auditTime, func() { round.AddPiece(header, stripe, piece) })
 					}
 				}
 				measureTime(&flushTime, func() { round.recordVerdicts(round.Flush()) })

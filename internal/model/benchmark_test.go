@@ -53,8 +53,8 @@ func benchmarkAggregate(b *testing.B, layout codec.Layout) {
 			defer file.Close()
 			var pieces []Piece
 			for index := range updateCount {
-				rotation := random.IntN(len(piece)/layout.GroupBytes()) * layout.GroupBytes()
 				end := len(piece) - rules.Layout.GetTrailerBytes()
+				rotation := random.IntN(end/layout.GroupBytes()) * layout.GroupBytes()
 				copy(piece[end:], generateScores(random, updateCount))
 				must(file.Write(slices.Concat(piece[rotation:end], piece[:rotation], piece[end:])))
 				pieces = append(pieces, Piece{genesis.Participant(index), io.NewSectionReader(file, int64(index*len(piece)), int64(len(piece)))})

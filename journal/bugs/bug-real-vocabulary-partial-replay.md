@@ -12,7 +12,7 @@ repeat and others do not.
 **Fix.** A holder withholds its endorsements of an uneven update, and permits a deviation that over a third of the weight shows in the same stripe. It refuses when
 no further piece could explain the deviation, or after 3 s without a new piece. Waiting without a timeout stalled real rounds, because a substitute holder gets a stripe of some labs only. Refusing once the
 requested pieces were audited lost one lab's update in every round with two of seven nodes down, because substitutes request them one by one. The cost: such endorsements come with the approvals,
-a substitute refuses a poisoned piece 3 s later, and [some partial replays are paid](../../docs/threat-model.md#the-built-in-model).
+a substitute refuses a poisoned piece 3 s later, and [some partial replays are paid](../attacks-0.4.0.md#the-built-in-model).
 
 **Test.** `TestUnevenHonestUpdatesAreEndorsed`, `TestUnevenPiecesAfterTheApprovalWaitForThoseOfOtherLabs`, `TestAttackersThatArriveFirstAreNotTheirOwnReference`,
 `TestAuditExpectsPiecesUntilNoneHasArrivedForTheTimeout`.
