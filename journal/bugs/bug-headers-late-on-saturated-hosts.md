@@ -31,4 +31,4 @@ At 0.001, below the resource floor, both lose updates.
 
 **Open.** A header that takes longer cannot be told from a late one. The expected failure is of labs that ignore the advice.
 
-**Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadOncePerRoundUpToHalfAPeriod`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.
+**Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadUpToHalfAPeriod`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.

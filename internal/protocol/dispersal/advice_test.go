@@ -94,7 +94,7 @@ func TestResumedUploadIsNotTimed(t *testing.T) {
 }
 
 // See journal/bugs/bug-headers-late-on-saturated-hosts.md.
-func TestUndeliveredUpdateDoublesTheLeadOncePerRoundUpToHalfAPeriod(t *testing.T) {
+func TestUndeliveredUpdateDoublesTheLeadUpToHalfAPeriod(t *testing.T) {
 	f := newMeasuredFixture(t, false, 1000)
 	for _, seconds := range []time.Duration{4, 8, 16, 32, 60, 60} {
 		f.Release(f.now, Key{ID: getPayloadID(f.Self)})

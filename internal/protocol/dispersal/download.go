@@ -71,7 +71,7 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 		for _, participant := range d.queue {
 			candidates := d.missing[participant] &^ d.entries[participant].pending & p.available[participant]
 			// A slow holder's uplink is left to the chunks that have no other source.
-			if s.isBottleneck || s.hasFailed {
+			if s.state >= sourceBottleneck {
 				candidates = d.removeOffered(participant, candidates)
 			}
 			if candidates != 0 && participant != p.id {

@@ -26,7 +26,7 @@ func (r *roundState) isFlooder(id genesis.Participant) bool { return slices.Cont
 func (r *Round) markFlooders() {
 	for _, p := range r.fullPeers {
 		if r.isFlooder(p.id) {
-			p.asHolder.hasFailed, p.failureCount = true, max(p.failureCount, 1)
+			p.asHolder.state, p.failureCount = sourceFailed, max(p.failureCount, 1)
 		}
 	}
 }

@@ -242,7 +242,7 @@ func (r *Round) sendMessages() {
 		if p.isFull && p.isOpen {
 			for participant, index := range r.announcements.All() {
 				// A holder that is late may still have a request for the chunk in its queue.
-				if p.asHolder.hasFailed || !p.available[participant].Contains(index) {
+				if p.asHolder.state == sourceFailed || !p.available[participant].Contains(index) {
 					p.outbox.Announcements.Add(participant, 1<<index&p.interest)
 				}
 			}

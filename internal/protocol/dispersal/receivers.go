@@ -152,5 +152,5 @@ func (m *Machine) IsSlowPeer(id genesis.Participant) bool {
 		return false
 	}
 	p := m.round.findPeer(id)
-	return m.isAvoided(id) || (p != nil && (p.receiverState == receiverSlow || p.asHolder.hasFailed))
+	return m.isAvoided(id) || (p != nil && (p.receiverState == receiverSlow || p.asHolder.state == sourceFailed))
 }

@@ -11,7 +11,7 @@ func TestSaturatedCPUCountsAsNeitherASlowLinkNorAFailedSource(t *testing.T) {
 	f.dag.lag = 100 * millisecond
 	f.addHeaders(labs...)
 	f.announce(peer, allChunks, labs...)
-	if f.advance(5 * time.Second); f.findPeer(peer).asHolder.hasFailed {
+	if f.advance(5 * time.Second); f.findPeer(peer).asHolder.state == sourceFailed {
 		t.Error("the source has failed after 5 s")
 	}
 	if f.runBacklog(14*time.Second, peer, 1); f.linkMbit != 1000 {

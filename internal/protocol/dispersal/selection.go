@@ -15,13 +15,10 @@ const (
 	bottleneckFactor = 2
 )
 
-// isReliable reports whether the chunks that s offers need no other source.
-func (s *source) isReliable() bool { return s.deliveredCount > 0 && !s.hasFailed && !s.isBottleneck }
-
 // removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
 func (r *roundState) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
 	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
-		if p := r.fullPeers[index]; p.asHolder.isReliable() && p.id != participant {
+		if p := r.fullPeers[index]; p.asHolder.state == sourceReliable && p.id != participant {
 			chunks &^= p.available[participant]
 		}
 	}
@@ -34,7 +31,8 @@ func (d *downloads) markBottlenecks() {
 	var holders []*source
 	totalSpeed := 0.0
 	for _, p := range d.fullPeers {
-		if p.asHolder.isBottleneck = false; p.asHolder.isReliable() {
+		if p.asHolder.state == sourceReliable || p.asHolder.state == sourceBottleneck {
+			p.asHolder.state = sourceReliable
 			holders, totalSpeed = append(holders, &p.asHolder), totalSpeed+p.asHolder.speed
 		}
 	}
@@ -58,9 +56,12 @@ func (d *downloads) markBottlenecks() {
 			for position := range unserved {
 				count += getOffer(position).Count()
 			}
-			s.isBottleneck = float64(count*d.Geometry.SegmentsPerChunk) > s.speed*maxSeconds
+			if float64(count*d.Geometry.SegmentsPerChunk) > s.speed*maxSeconds {
+				s.state = sourceBottleneck
+				continue
+			}
 		}
-		for position := 0; position < len(unserved) && !s.isBottleneck; position++ {
+		for position := range unserved {
 			unserved[position] &^= getOffer(position)
 		}
 	}
@@ -81,7 +82,9 @@ func (d *downloads) findIdleSource(key segmentKey, idleHolders []*peer) *source 
 	return nil
 }
 
-func (s *source) isIdle() bool { return s.isReliable() && s.requests.GetPendingBytes(s.peer.id) == 0 }
+func (s *source) isIdle() bool {
+	return s.state == sourceReliable && s.requests.GetPendingBytes(s.peer.id) == 0
+}
 
 // hedgeRequests repeats a late request to an idle source, while that displaces no other request (journal/source-selection.md).
 func (d *downloads) hedgeRequests(now time.Duration) {

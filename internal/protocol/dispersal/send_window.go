@@ -48,9 +48,10 @@ func (r *roundState) getInitialWindowBytes() int {
 	return max(int(r.getSlowestUplinkMbit()*1e6/8*timing.WindowDelay.Seconds()), r.Geometry.SegmentBytes)
 }
 
-// getSegmentTime returns the time that one segment takes on the uplink.
+// getSegmentTime returns the time that one segment takes on the uplink. It is bounded, because receivers can confirm late on purpose.
 func (r *roundState) getSegmentTime() time.Duration {
-	return timing.WindowDelay*time.Duration(r.Geometry.SegmentBytes)/time.Duration(r.machine.measurements.WindowBytes+1) + 1
+	mbit := float64(r.machine.measurements.WindowBytes) * 8 / float64(timing.WindowDelay.Microseconds())
+	return getTransferTime(r.Geometry.SegmentBytes, max(mbit, r.getSlowestUplinkMbit()/4)) + 1
 }
 
 // updateStalls finds the stalled peers. Their segments wait for the receiver and not for the uplink, and leave the window.

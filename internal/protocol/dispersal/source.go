@@ -33,14 +33,24 @@ const (
 	segmentStored
 )
 
+type sourceState uint8
+
+const (
+	// An untried source has delivered nothing yet.
+	sourceUntried sourceState = iota
+	// The chunks that a reliable source offers need no other source.
+	sourceReliable
+	// sourceBottleneck is the result of markBottlenecks.
+	sourceBottleneck
+	// A failed source has left a request unanswered or overdue, and has delivered none in time since.
+	sourceFailed
+)
+
 // source is a peer as the supplier of its own payload, or of all others.
 type source struct {
 	peer     *peer
 	requests *requestPool
-	// hasFailed says that it has left a request unanswered or overdue, and has delivered none in time since.
-	hasFailed bool
-	// isBottleneck is the result of markBottlenecks.
-	isBottleneck bool
+	state    sourceState
 	// speed is deliveredCount per second of requestedFor, the time with pending requests. That of a lab stays 0.
 	speed          float64
 	deliveredCount int
@@ -145,7 +155,9 @@ func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, seg
 	if s := p.getSource(key.participant); !isExpected {
 		r.downloads.failRequest(now, p, key)
 	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {
-		s.hasFailed = s.hasFailed && wasOverdue
+		if s.state == sourceUntried || s.state == sourceFailed && !wasOverdue {
+			s.state = sourceReliable
+		}
 		s.deliveredCount++
 		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
 	}
@@ -173,10 +185,10 @@ func (r *Round) storeSegment(now time.Duration, key segmentKey) {
 
 // receiveRejection ends the requests to p for a chunk. A lab withdraws an offer that way, which is no failure.
 func (d *downloads) receiveRejection(now time.Duration, p *peer, participant genesis.Participant, chunk int) {
-	for _, key := range p.getSource(participant).requests.ListKeys(p.id) {
-		if key.participant != participant || d.Geometry.GetChunkIndex(key.index) != chunk {
-			continue
-		}
+	isRejected := func(key segmentKey) bool {
+		return key.participant == participant && d.Geometry.GetChunkIndex(key.index) == chunk
+	}
+	for _, key := range p.getSource(participant).requests.FindKeys(p.id, isRejected) {
 		if participant == p.id {
 			d.cancelRequest(p, key)
 		} else {
@@ -203,7 +215,7 @@ func (d *downloads) failRequest(now time.Duration, p *peer, key segmentKey) {
 }
 
 func (d *downloads) recordFailure(p *peer, key segmentKey) {
-	p.getSource(key.participant).hasFailed = true
+	p.getSource(key.participant).state = sourceFailed
 	d.releaseRequest(key)
 	// The lab is asked at the first failure, also if a second holder owes the segment.
 	if chunk := d.Geometry.GetChunkIndex(key.index); !d.failed[key.participant].Contains(chunk) {

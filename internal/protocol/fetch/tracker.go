@@ -157,11 +157,13 @@ func (t *Tracker[K]) IsPending(key K) bool { return t.pendingCounts[key] > 0 }
 // CountPending returns the number of requests for key that are not overdue.
 func (t *Tracker[K]) CountPending(key K) int { return t.pendingCounts[key] }
 
-// ListKeys returns the keys of the pending and overdue requests to peer.
-func (t *Tracker[K]) ListKeys(peer genesis.Participant) (keys []K) {
+// FindKeys returns the keys of the pending and overdue requests to peer that match.
+func (t *Tracker[K]) FindKeys(peer genesis.Participant, matches func(K) bool) (keys []K) {
 	if w := t.windows[peer]; w != nil {
 		for _, request := range w.requests {
-			keys = append(keys, request.key)
+			if matches(request.key) {
+				keys = append(keys, request.key)
+			}
 		}
 	}
 	return keys
