@@ -38,7 +38,22 @@ Two changes to the assignment mattered as much:
 
 ## Results
 
-`TestUploadIsSentAboutOnceAndNeverPausesForLong` has the cases of one lab.
+50 labs and 10 full nodes, on three seeds each. Every run accepts all 50 updates, and a holder receives 22 updates' worth of bytes where it needs 20.
+
+| Parameters; the labs' links | Copies that the median and the busiest lab send | Before, one seed |
+|---|---|---|
+| 3B; 100 Mbit/s | 1.01; 1.07 | 3.3; 7.5, and 0 accepted |
+| 3B; 1 Gbit/s | 1.01; 1.23 | |
+| 8B; 100 Mbit/s | 1.01; 1.11 | 8.3; 16, and 30 accepted |
+| 8B; 1 Gbit/s | 1.02; 1.16 | |
+
+In the last row the model reaches the light nodes 168 s after the deadline, because ten uplinks serve 40 aggregates of 4 GB.
+
+Round 1 of `sync/ordinary-day` took 27.5 s before, and 27.6 s with segments, in 108 and 111 CPU-seconds. The window took it from 29.7 to 29.8 s, at a commit with other changes.
+The simulator's cost of the 8B case rose from 90 to about 160 CPU-seconds, on a loaded machine. Under 1% loss an upload at 20 Mbit/s takes 13 to 17 s instead of 9 to 11 s.
+
+On real processes with emulated links, one run each: labs with 1 and 1.5 Mbit/s had all three updates of 4M parameters accepted, with at most 1.02 copies.
+At 50M parameters and 20 Mbit/s no update was lost when two of seven full nodes froze 11 s before the deadline, with 1.46 copies in that round.
 
 ## Spare pieces
 
