@@ -64,7 +64,7 @@ type wait struct {
 	hasProgressed bool
 	// idleFor is the time since the last progress, without that of SupplyQueued.
 	idleFor time.Duration
-	// heldFor is the time of SupplyLacking after the deadline, while most labs' updates were resolved.
+	// heldFor is the time of SupplyLacking after the deadline, while the node had most labs' updates.
 	heldFor time.Duration
 }
 
@@ -107,7 +107,7 @@ func (r *Round) getTimeout(w *wait, isPastDeadline bool) time.Duration {
 
 // Advance takes the Supply of every participant's update in the last interval of a closed round.
 func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []Supply) {
-	unresolvedCount, idleCount := 0, 0
+	incompleteCount, idleCount := 0, 0
 	for index, supply := range supplies {
 		w := &r.waits[index]
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
@@ -116,10 +116,11 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 		} else if supply != SupplyQueued && supply != SupplyNone {
 			w.idleFor += interval
 		}
-		if w.supply, w.hasProgressed = supply, false; supply != SupplyNone {
-			if unresolvedCount++; w.idleFor >= r.Timeout && !w.isInBackoff {
-				idleCount++
-			}
+		if w.supply, w.hasProgressed = supply, false; supply == SupplyLacking || supply == SupplyQueued {
+			incompleteCount++
+		}
+		if supply != SupplyNone && w.idleFor >= r.Timeout && !w.isInBackoff {
+			idleCount++
 		}
 	}
 	if r.minorityFor += interval; 2*idleCount > r.LabCount {
@@ -127,7 +128,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	}
 	for index := range r.waits {
 		w := &r.waits[index]
-		if w.supply == SupplyLacking && isPastDeadline && 2*unresolvedCount <= r.LabCount {
+		if w.supply == SupplyLacking && isPastDeadline && 2*incompleteCount <= r.LabCount {
 			w.heldFor += interval
 		}
 		switch isStalled := r.minorityFor >= r.Timeout && w.idleFor >= r.getTimeout(w, isPastDeadline); {

@@ -178,6 +178,16 @@ func TestScenarioSeedReplaysExactly(t *testing.T) {
 	}
 }
 
+// A third of the labs drip, so that the audit approves no other update before theirs have stalled.
+func TestDripThatDelaysAllApprovalsStartsABackoff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates six rounds")
+	}
+	if _, err := drawScenario(553, 0).check(t.Context(), nil); err != nil {
+		t.Error(err)
+	}
+}
+
 // See journal/bugs/bug-drawn-faults-never-act.md.
 func TestDrawnFaultsAndAdversariesAct(t *testing.T) {
 	for _, seed := range []uint64{466, 805, 3049, 4636, 5191, 30495} {
