@@ -16,18 +16,18 @@ for every lab, is the same code with 45 s.
 | 600; 45 | Ordinary day: three labs withhold, six cheat | 30.0, 29.8, 28.9 | 52.5, 27.6, 27.6 | 1,683; 1,683 |
 | | 3% of the labs die per round, at any time | 28.0, 27.3, 27.8 | 52.5, 52.4, 31.5 | 1,647; 1,657 |
 | 200; 150 | Ordinary day | 10.8, 10.8, 8.3 | 51.0, 9.2, 8.3 | 546; 546 |
-CHURN150
+| | 3% of the labs die per round, at any time | 9.7, 10.3, 8.4 | 9.6, 28.9, 8.4 | 550; 553 |
 | 200; 45 | 3% die within 3 s of their publish | 10.3, 10.2, 10.2 | 51.1, 51.1, 51.2 | 542; 555 |
 | | Three labs send only a header | 10.9, 10.8, 9.7 | 51.1, 10.1, 9.9 | 561; 561 |
 | | Three send one chunk | 10.9, 12.3, 9.9 | 51.2, 10.0, 9.9 | 561; 561 |
 | | Three send no key | 10.2, 10.2, 9.7 | 51.3, 10.0, 10.3 | 561; 561 |
-| | Three drip | 46.5, 9.9, 8.4 | DRIP45 | 561; DRIPCOUNT |
+| | Three drip | 46.5, 9.9, 8.4 | 46.5, 10.0, 8.4 | 561; 561 |
 
 Half of the dying labs are back after 20 s, and half after a period. No run lost the update of a connected honest lab. In the row of deaths after the publish, the report
 has one failure under both timeouts: one chosen lab was offline, so its fault never acted.
 
-**3 s is the default.** Under churn, 45 s saves 0.6% of the updates, or 2.4% if every death falls into an upload, and holds most rounds for 52 s. A backoff does not help, because
-other labs die in each round. Against persistent cheaters the two are equal from the third round on. Not measured: 600 full nodes, and the last four rows with 150.
+**3 s is the default.** Under churn, 45 s saves 0.6% of the updates, or 2.4% if every death falls into an upload. With 600 labs it held two of three rounds for 52 s. A backoff does not help, because
+other labs die in each round. Against persistent cheaters the two are equal from the third round on. Not measured: 600 full nodes, and the last five rows with 150.
 
 ## What the rule needed besides
 
@@ -40,6 +40,9 @@ other labs die in each round. Against persistent cheaters the two are equal from
 | What counts against a lab | Any stall without an accept. On overloaded links, honest labs then got a backoff | A stall that a quorum has refused, and only the second in a row, because faulty receivers can cause one |
 | When no backoff starts | If over two fifths of all labs would get one. With 26 of 30 missing, overload gave one to the other 4 | Two fifths of the timely updates |
 | A drip that is accepted | | Over a quarter of the grace period starts a backoff at once, which an accept does not end. The lab could otherwise hold every other round |
+
+Two later seeds found gaps. A third of the labs dripped, which kept the audit from approving any update, so a hold that counted only while most were resolved never did.
+And nodes that restarted after another had cut waited 15 s for an update that a quorum had refused.
 
 A withheld piece first cost 7.7 s instead of under 5 s: its holders kept back their other pieces, and the substitutes' downloads of those were progress. They now endorse what they have after 1 s.
 

@@ -60,6 +60,8 @@ type wait struct {
 	state       State
 	supply      Supply
 	isInBackoff bool
+	// isRefused says that a quorum has refused the update. Other nodes may then have cut, and the vote waits for this one.
+	isRefused bool
 	// hasProgressed says that the next Advance starts idleFor again.
 	hasProgressed bool
 	// idleFor is the time since the last progress, without that of SupplyQueued.
@@ -99,7 +101,7 @@ func (r *Round) getTimeout(w *wait, isPastDeadline bool) time.Duration {
 	switch {
 	case w.isInBackoff && isPastDeadline && w.supply == SupplyLacking:
 		return 0
-	case !w.isInBackoff && (!isPastDeadline || w.supply == SupplyComplete):
+	case !w.isInBackoff && !w.isRefused && (!isPastDeadline || w.supply == SupplyComplete):
 		return max(r.Timeout, r.LongTimeout)
 	}
 	return r.Timeout
@@ -158,10 +160,13 @@ func (r *Round) ListRefusable() (refusable []genesis.Participant) {
 // Abandon ends the wait for those of unresolved that have stalled and that a quorum has refused, and returns them.
 func (r *Round) Abandon(unresolved []genesis.Participant, countRefusals func(genesis.Participant) int) (abandoned []genesis.Participant) {
 	for _, participant := range unresolved {
+		r.waits[participant].isRefused = countRefusals(participant) >= r.Quorum
+	}
+	for _, participant := range unresolved {
 		switch w := r.waits[participant]; {
 		case w.state == Arriving:
 			return nil
-		case w.state == Stalled && countRefusals(participant) >= r.Quorum:
+		case w.state == Stalled && w.isRefused:
 			abandoned = append(abandoned, participant)
 		}
 	}

@@ -83,6 +83,18 @@ func TestUpdateIsNotAbandonedWithoutAQuorum(t *testing.T) {
 
 const timelyCount = 5
 
+// A node that has restarted finds the refusals in its DAG.
+func TestUpdateThatAQuorumHasRefusedGetsNoLongTimeout(t *testing.T) {
+	round := NewRound(testRule, testRule.LabCount)
+	for range 3 {
+		round.Abandon([]genesis.Participant{0}, countQuorum)
+		round.Advance(time.Second, false, []Supply{SupplyLacking})
+	}
+	if state := round.GetState(0); state != Stalled {
+		t.Errorf("the state is %d after the short timeout, expected Stalled", state)
+	}
+}
+
 func countQuorum(genesis.Participant) int { return testRule.Quorum }
 
 func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
@@ -149,7 +161,7 @@ func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 
 func TestMutantsAreCaught(t *testing.T) {
 	for _, m := range []mutant.Mutant{
-		{Name: "one node abandons an update", File: "straggler.go", Original: " && countRefusals(participant) >= r.Quorum"},
+		{Name: "one node abandons an update", File: "straggler.go", Original: " && w.isRefused"},
 		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleCount > r.LabCount", Replacement: "false"},
 		{Name: "a busy link counts as idle", File: "straggler.go", Original: "supply != SupplyQueued && "},
 		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
