@@ -8,6 +8,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [ablation](ablation.md) | What each heuristic gains |
 | [aggregate](aggregate.md) | The aggregate and the state of version 2 |
 | [agreement-cost](agreement-cost.md) | The cost of agreement at 600 full nodes |
+| [announced-rosters](announced-rosters.md) | Removed full nodes learn the later rosters |
 | [api-limits](api-limits.md) | Limits of the HTTP API |
 | [api-tokens](api-tokens.md) | Three API tokens |
 | [audit-defenses](audit-defenses.md) | Behavior checks |
@@ -15,12 +16,16 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
 | [baseline](baseline.md) | The baseline: v0.1.0 |
 | [catch-up](catch-up.md) | Catch-up and retention |
+| [client-data-and-schedule](client-data-and-schedule.md) | One data order and one learning rate for all labs |
 | [client-invariant](client-invariant.md) | The client checks what the optimizer trains |
+| [client-schedule](client-schedule.md) | The client's schedule and weight state |
+| [client-termination](client-termination.md) | SIGTERM in the client |
 | [closing](closing.md) | Closing a round |
 | [codec](codec.md) | The update format and the integer model |
 | [control-plane-cost](control-plane-cost.md) | The cost of the control plane |
 | [currency](currency.md) | Knowing that a node is current |
 | [data-plane-review](data-plane-review.md) | Review of the data plane of protocol version 3 |
+| [declared-tensors](declared-tensors.md) | Declare tensors, do not infer them |
 | [dissemination](dissemination.md) | Disseminating events |
 | [even-substitutes](even-substitutes.md) | Even substitutes, and the timeline of the ordinary day |
 | [event-format](event-format.md) | The event format |
@@ -36,6 +41,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [independent-check](independent-check.md) | Independent check |
 | [kernels](kernels.md) | Aggregation kernels |
 | [large-models](large-models.md) | Models of billions of parameters |
+| [linear-catch-up](linear-catch-up.md) | Catch-up downloads each certificate once |
 | [link-emulation](link-emulation.md) | Emulating links inside the node's process |
 | [load-by-capacity](load-by-capacity.md) | Load by capacity, and the ordinary day |
 | [log-format](log-format.md) | Telling a torn log tail from corruption |
@@ -50,6 +56,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [overlapped-tail](overlapped-tail.md) | From the cut to the model |
 | [payload-storage](payload-storage.md) | Payload storage |
 | [payload-transfer](payload-transfer.md) | Payload transfer |
+| [period-exponent](period-exponent.md) | Overload lengthens the period |
 | [publish-advice](publish-advice.md) | The publish advice |
 | [pytorch-client](pytorch-client.md) | The PyTorch client |
 | [recovery](recovery.md) | Recovery from old and empty disks |
@@ -65,10 +72,14 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [stopped-leaders](stopped-leaders.md) | Stopped leaders |
 | [stripes](stripes.md) | Stripes |
 | [structure](structure.md) | Real storage code in the simulator, the parts of a round, and own types for indexes |
+| [surviving-proposals](surviving-proposals.md) | Proposals that survive other votes |
 | [timing](timing.md) | One schedule for all timers |
 | [transport](transport.md) | Transport |
 | [update-bits](update-bits.md) | Updates of 1, 2 or 3 bits |
 | [upgrade](upgrade.md) | One new protocol version |
+| [upload-window](upload-window.md) | Segments and the send window |
+| [version-5](version-5.md) | One protocol version at a time |
 | [voting-rule](voting-rule.md) | The voting rule |
+| [waiting-for-updates](waiting-for-updates.md) | Waiting for an update while it is arriving |
 | [weights](weights.md) | Weights for unequal labs |
 | [wide-area](wide-area.md) | Confirming on separate machines |
