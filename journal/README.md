@@ -11,6 +11,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [announced-rosters](announced-rosters.md) | Removed full nodes learn the later rosters |
 | [api-limits](api-limits.md) | Limits of the HTTP API |
 | [api-tokens](api-tokens.md) | Three API tokens |
+| [attacks-0.4.0](attacks-0.4.0.md) | Attacks on release 0.4.0 |
 | [audit-defenses](audit-defenses.md) | Behavior checks |
 | [audit-design](audit-design.md) | What the audit reads, and when it answers |
 | [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
@@ -61,6 +62,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [pytorch-client](pytorch-client.md) | The PyTorch client |
 | [recovery](recovery.md) | Recovery from old and empty disks |
 | [replica](replica.md) | One replica for the node and the simulator |
+| [reputation](reputation.md) | Reputation, and what it replaces of the audit |
 | [resource-layer](resource-layer.md) | One resource layer |
 | [round-clock](round-clock.md) | The round clock and the held answer |
 | [scale-out](scale-out.md) | Scaling out to 600 full nodes |

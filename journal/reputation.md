@@ -43,7 +43,7 @@ The reputation follows the mean, so one attacker of 100 keeps it. Harm follows a
 
 ## The audit
 
-The aim was an audit of exact checks and one test for near-replays. It was built, in 900 lines: 1,024 private signs per update, and a refusal below a distance of 0.07 and of half of the lower tercile. **It lost:**
+The aim was an audit of exact checks and one test for near-replays. It was built in commit b4bd8ffc, in 900 lines: 1,024 private signs per update, and a refusal below a distance of 0.07 and of half of the lower tercile. **It lost:**
 
 | Case | Release 0.4.0 | That audit, with the reputation |
 |---|---|---|
