@@ -38,7 +38,9 @@ type account struct {
 	sent, resent, redundant resource.Bucket
 	// refundedItemBytes is the part of Round.itemBytes that resent and redundant have been refunded.
 	refundedItemBytes int
-	isFaulty          bool
+	// conflictBytes is what refundConflict has refunded.
+	conflictBytes int
+	isFaulty      bool
 }
 
 var sendLimit = resource.Limit{Rate: MaxSendBytesPerSecond, Burst: MaxSendBytesPerSecond}
@@ -78,6 +80,17 @@ func (r *Round) chargeInput(creator genesis.Creator, cost int) {
 
 func (r *Round) refundInput(creator genesis.Creator, byteCount int) {
 	r.accounts[creator].redundant.Refund(float64(byteCount))
+}
+
+// refundConflict takes a note that is not admitted, and refunds the bytes by which it exceeds the one that the node holds in its position.
+// Faulty creators could otherwise make a correct relay a flooder. The limit covers the notes of all kinds of f creators.
+func (r *Round) refundConflict(received receivedNote) {
+	a, notes := r.accounts[received.source], r.streams[received.signed.Stream].notes
+	if index := received.signed.Sequence - 1; index < uint32(len(notes)) {
+		byteCount := min(max(len(received.signed.Body)-len(notes[index].Body), 0), 2*r.config.FaultBound()*MaxStreamBytes-a.conflictBytes)
+		a.conflictBytes += byteCount
+		r.refundInput(received.source, byteCount)
+	}
 }
 
 // reportExcess passes creator's debt of redundant input on to the driver, which then reads from it more slowly. A

@@ -167,3 +167,42 @@ func TestDuplicatesOfABusyRoundStayWithinTheBudget(t *testing.T) {
 		t.Errorf("the node admitted %d bytes, too few for their duplicates to exceed the burst", node.itemBytes)
 	}
 }
+
+// Faulty creators give the node short notes, and its correct neighbour 1 long ones, which that relays before it learns the node's heights.
+// A neighbour that repeats them is a flooder nevertheless.
+func TestRelayOfConflictingNotesIsNoFlooder(t *testing.T) {
+	const fullNodeCount = 150
+	n := newNetwork(t, fullNodeCount)
+	encodeNotes := func(node *testNode, creator, byteCount int) []byte {
+		var notes []*SignedNote
+		for index := range MaxStreamBytes / MaxAttestationBytes {
+			signed := &SignedNote{Stream: uint32(int(NoteAttestation)*fullNodeCount + creator), Sequence: uint32(index + 1), Body: make([]byte, byteCount)}
+			signature := n.Keys[creator].Sign(node.buildSignedBytes(signed))
+			signed.Signature, notes = signature[:], append(notes, signed)
+		}
+		return EncodeBatch(1, &Batch{Notes: notes})
+	}
+	for _, test := range []struct {
+		copyCount               int
+		isVerifiedFirst, floods bool
+	}{{1, true, false}, {1, false, false}, {4, true, true}} {
+		node, cost := n.newNode(0), 0
+		node.AddPeer(0, 1)
+		node.AddPeer(0, 2)
+		for creator := 2; creator < 2+(fullNodeCount-1)/3; creator++ {
+			if n.check(node.Receive(0, 2, encodeNotes(node, creator, 1))); test.isVerifiedFirst {
+				node.processInbox()
+			}
+			for _, message := range slices.Repeat([][]byte{encodeNotes(node, creator, MaxAttestationBytes)}, test.copyCount) {
+				n.check(node.Receive(0, 1, message))
+			}
+			node.processInbox()
+		}
+		for _, charge := range node.Ready().Charges {
+			cost += charge.Cost
+		}
+		if test.floods && cost < resource.MinFloodCost || !test.floods && cost > 0 {
+			t.Errorf("%+v: the cost is %d, and that of a flood %d", test, cost, resource.MinFloodCost)
+		}
+	}
+}
