@@ -98,6 +98,23 @@ def restore_handler(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: an interrupted load drops overlapped steps")
+def test_overlapped_steps_are_published_after_exception_in_load(monkeypatch: pytest.MonkeyPatch) -> None:
+    model, client = nn.ParameterDict({"weight": torch.zeros(4)}), MemoryClient()
+    optimizer, model["weight"].grad = torch.optim.SGD(model.parameters(), lr=1), torch.ones(4)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+
+    def interrupt_load() -> None:
+        monkeypatch.undo()
+        signal.raise_signal(signal.SIGTERM)
+
+    with pytest.raises(SystemExit), jinhollow.Lab(model, optimizer, client=client, steps_per_round=4, overlap=True):
+        monkeypatch.setattr(torch, "clear_autocast_cache", interrupt_load)  # It follows the write of a load.
+        while True:
+            optimizer.step()
+    assert len(client.updates) == 2
+
+
 @pytest.mark.parametrize("cause", ["handler", "worker", "handler and worker", "handler twice"])
 def test_steps_are_published_after_exception_in_any_function(cause: str) -> None:
     step_counts, calls = run_job(cause, None)

@@ -136,6 +136,32 @@ def test_state_that_resembles_weights_must_be_declared(client: jinhollow.Client)
     lab.abort()
 
 
+class ScheduleFreeAdam(AveragingAdam):
+    """Moves the weights towards their average for an evaluation, and back with a rounding error."""
+
+    def eval(self, weight: float = 0.1) -> None:
+        for parameter, state in self.state.items():
+            parameter.data.lerp_(state["average"], weight)
+
+    def train(self) -> None:
+        self.eval(-1 / 9)
+
+
+def test_optimizer_may_change_weights_for_evaluation(client: jinhollow.Client) -> None:
+    job, alone = Job(0, ScheduleFreeAdam), Job(0, ScheduleFreeAdam)
+    lab = job.open_lab(client, master_weights=lambda parameter: job.optimizer.state.get(parameter, {}).get("average"))
+    for one in (job, alone):
+        one.run_steps(3)
+        one.optimizer.eval()
+        one.optimizer.train()
+        one.run_steps(3)
+    assert torch.equal(flatten_weights(job.model), flatten_weights(alone.model))
+    job.model[0].bias.data.zero_()
+    job.optimizer.eval()
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"'0\.bias' was changed"), lab:
+        job.run_steps(1)
+
+
 def unfreeze_layer(job: Job) -> None:
     job.model.requires_grad_(True)
 

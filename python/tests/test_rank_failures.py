@@ -11,7 +11,7 @@ import safetensors.torch
 import torch
 from localnet import Node
 from ranks import start_ranks
-from regression import INITIAL, Job, evaluate_model
+from regression import INITIAL, Job, compute_loss, evaluate_model
 from support import StartNetwork
 from torch import distributed, nn
 from torch.distributed import fsdp
@@ -181,3 +181,25 @@ def test_error_in_sharded_evaluation_on_one_rank_is_raised(start_network: StartN
         start_network(INITIAL)[0], tmp_path, 2, fail_in_sharded_forward_pass_on_rank_one
     ) as wait_for_ranks:
         assert wait_for_ranks()[1] == "MemoryError('injected')"
+
+
+def skip_overflowing_losses() -> bool:
+    distributed.init_process_group("gloo")
+    lab = (job := create_job()).open_lab(None)
+    job.run_steps(1)
+    with lab.edit_weights():
+        job.model.module[4].weight.fill_(1e30)
+    deadline = time.monotonic() + 10
+    while not (is_finite := bool(compute_loss(job.model).isfinite())):
+        distributed.all_reduce(is_late := torch.tensor(float(time.monotonic() > deadline)))
+        if is_late:
+            break
+    lab.abort()
+    return is_finite
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: DDP ranks that skip steps load no model")
+def test_replicas_that_skip_overflowing_losses_recover(start_network: StartNetwork, tmp_path: Path) -> None:
+    nodes = start_network(INITIAL, round_seconds=2)
+    with start_ranks(nodes[0], tmp_path, 2, skip_overflowing_losses) as wait_for_ranks:
+        assert wait_for_ranks() == [True, True]

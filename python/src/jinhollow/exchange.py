@@ -117,7 +117,8 @@ class WeightExchange:
         return bool(self._loaded_checksums and not self._loaded_checksums.compare_tensors(self._get_shared_tensors()))
 
     def register_hooks(self) -> list[RemovableHandle]:
-        return self._local_tensors.register_hooks()
+        mode_hooks = self._optimizers.register_mode_hooks(self._record_start, self._monitor.record_end)
+        return mode_hooks + self._local_tensors.register_hooks()
 
     def begin_step(self) -> None:
         self._replicas.check_even_inputs()

@@ -89,6 +89,11 @@ class Optimizers:
             handles.append(nn.Module.register_forward_pre_hook(self._model, hook, prepend=True))
         return handles
 
+    def register_mode_hooks(self, before: Callable[[], None], after: Callable[[], None]) -> list[RemovableHandle]:
+        """Call the functions around `train` and `eval`, in which a schedule-free optimizer changes the weights."""
+        methods = [(member, name) for member in filter(_has_hooks, self.members) for name in ("train", "eval")]
+        return [_wrap_method(*method, before, after) for method in methods if hasattr(*method)]
+
     def reset_nonfinite_state(self) -> int:
         """Reset the state of each parameter for which a plain tensor holds NaN or infinity, and return their number."""
         return self.reset_state(lambda tensors: all(map(is_finite, tensors)))
@@ -128,7 +133,7 @@ class _StepObserver:
         self._on_divergence = on_divergence
         self._member_ids = set(map(id, optimizers.members))
         hooked = filter(_has_hooks, optimizers.members)
-        self._step_codes = {type(member).step.__code__ for member in hooked} | {_call_wrapped_step.__code__}
+        self._step_codes = {type(member).step.__code__ for member in hooked} | {_call_wrapped_method.__code__}
         self._counters = {member: OverflowCounter() for member in optimizers.members}
         self._open_members: dict[Any, bool] | None = None  # Those of the present step, with whether they skipped it.
         self._skip_flags: dict[Any, bool] = {}  # of the last step whose hooks have run
@@ -139,7 +144,8 @@ class _StepObserver:
 
     def register_hooks(self, member: Any) -> list[RemovableHandle]:
         if not _has_hooks(member):
-            return [_wrap_step(member, self._discard_failed_step, self._end_outer_step)]
+            # A wrapper may change the weights after an inner optimizer's step.
+            return [_wrap_method(member, "step", self._discard_failed_step, self._end_outer_step)]
         return [
             member.register_step_pre_hook(torch.compiler.disable(self._begin_call)),
             member.register_step_post_hook(torch.compiler.disable(self._end_call)),
@@ -291,26 +297,25 @@ def _list_members(optimizer: Any, seen_ids: set[int]) -> Iterator[Any]:
             yield from _list_members(child, seen_ids)
 
 
-def _wrap_step(wrapper: Any, before_step: Callable[[], None], after_step: Callable[[], None]) -> RemovableHandle:
-    """Add hooks to a `wrapper` that has none. It may change the weights after an inner optimizer's step."""
-    hooks: OrderedDict[int, Any] | None = vars(wrapper).get("_jinhollow_step_hooks")
-    if hooks is None:
-        hooks = vars(wrapper)["_jinhollow_step_hooks"] = OrderedDict()
-        if original := getattr(wrapper, "step", None):
-            step = functools.wraps(original)(functools.partial(_call_wrapped_step, original))
-            vars(wrapper)["step"] = types.MethodType(step, wrapper)  # A learning-rate scheduler needs a method.
-    handle = RemovableHandle(hooks)
-    hooks[handle.id] = torch.compiler.disable(before_step), torch.compiler.disable(after_step)
+def _wrap_method(owner: Any, name: str, before: Callable[[], None], after: Callable[[], None]) -> RemovableHandle:
+    """Add hooks to a method of `owner` that has none."""
+    if name not in (hooks := vars(owner).setdefault("_jinhollow_hooks", {})):
+        hooks[name] = OrderedDict()
+        if original := getattr(owner, name, None):
+            method = functools.wraps(original)(functools.partial(_call_wrapped_method, name, original))
+            vars(owner)[name] = types.MethodType(method, owner)  # A learning-rate scheduler needs a method.
+    handle = RemovableHandle(hooks[name])
+    hooks[name][handle.id] = torch.compiler.disable(before), torch.compiler.disable(after)
     return handle
 
 
-def _call_wrapped_step(original: Callable[..., Any], self: Any, /, *arguments: Any, **options: Any) -> Any:
-    hooks = list(self._jinhollow_step_hooks.values())
-    for before_step, _ in hooks:
-        before_step()
+def _call_wrapped_method(name: str, original: Callable[..., Any], self: Any, /, *arguments: Any, **options: Any) -> Any:
+    hooks = list(self._jinhollow_hooks[name].values())
+    for before, _ in hooks:
+        before()
     result = original(*arguments, **options)
-    for _, after_step in hooks:
-        after_step()
+    for _, after in hooks:
+        after()
     return result
 
 
