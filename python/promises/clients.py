@@ -9,7 +9,7 @@ from typing import Any
 from promises.network import UNKNOWN_OUTCOME, Network, Node
 from promises.updates import encode_safetensors
 
-SCORE_KIND_COUNT = 2
+SCORE_KIND_COUNT = 3
 TYPICAL_SCORE, HARMFUL_SCORE = 144, 96
 
 

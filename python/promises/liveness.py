@@ -39,7 +39,10 @@ def find_excuse(record: Record, node: int, number: int) -> str | None:
         start = last_chance if queued["end"] < last_chance else queued["start"]
         has_failed = bool(record.get_states(node, start, decision_time) & OUTAGE_STATES)
         has_failed |= any(record.is_awaiting_quorum(node, time) for time in (last_chance, decision_time))
-        has_failed |= any(queued["start"] <= time <= decision_time for time, _ in record.list_disk_losses(node))
+        losses = [
+            e for e in record.by_kind["disk_loss"] + record.by_kind["payload_loss"] if e.get("node", node) == node
+        ]
+        has_failed |= any(queued["start"] <= loss["end"] <= decision_time for loss in losses)
         return "outage after a timely 202" if has_failed else None
     if attempts and attempts[0]["style"] == "straggler":
         return "published after the advice on purpose"

@@ -1,7 +1,6 @@
 """A network of real node processes, which records every HTTP request and every fault as an event."""
 
 import asyncio
-import ctypes
 import hashlib
 import json
 import os
@@ -24,7 +23,6 @@ FIRST_PEER_PORT, FIRST_API_PORT = 24900, 24950
 STOP_TIMEOUT_SECONDS = 205
 UNKNOWN_OUTCOME = 0
 """The code of a request without a complete response."""
-_PR_SET_PDEATHSIG = 1
 _UNRECORDED_STATUS_KEYS = ("dial_errors", "network_id", "version", "protocol_version")
 
 
@@ -93,6 +91,7 @@ class Network:
         self.record_event("genesis", text=text, period=self.period, parameter_count=self.parameter_count)
         self.spawn_task(self._measure_lag())
         self.spawn_task(self._measure_cpu())
+        self.spawn_task(self._measure_fsync())
 
     async def _initialize_node(self, node: Node) -> None:
         flags = [f"--key={node.index}.key", f"--api-address={self.host}:{FIRST_API_PORT + node.index}"]
@@ -154,6 +153,19 @@ class Network:
             ticks, previous = [new - old for new, old in zip(current, previous, strict=True)], current
             self.record_event("cpu", idle=ticks[3] / max(sum(ticks), 1), stolen=ticks[7] / max(sum(ticks), 1))
 
+    async def _measure_fsync(self) -> None:
+        def time_fsync() -> float:
+            with (self.directory / "fsync-probe").open("ab", buffering=0) as file:
+                file.write(b"\0")
+                start = time.monotonic()
+                os.fsync(file)
+                return time.monotonic() - start
+
+        while True:
+            await asyncio.sleep(0.5)
+            if (seconds := await asyncio.to_thread(time_fsync)) > 0.15:
+                self.record_event("slow_fsync", seconds=round(seconds, 3))
+
     async def wait_until(self, condition: Callable[[], object], timeout: float) -> bool:
         """Return whether `condition` held within `timeout` seconds."""
         end = self.get_time() + timeout
@@ -164,7 +176,6 @@ class Network:
     # Processes
 
     def start_nodes(self, nodes: Iterable[Node]) -> None:
-        prctl = ctypes.CDLL(None).prctl
         for node in nodes:
             if node.process:
                 continue
@@ -172,11 +183,10 @@ class Network:
             with (node.directory / "node.log").open("a") as log:
                 print(f"start {node.start_count} at t={self.get_time()}", file=log, flush=True)
                 node.process = subprocess.Popen(
-                    [self.binary, "node", "--config", node.directory / "node.toml"],
+                    ["setpriv", "--pdeathsig=KILL", self.binary, "node", "--config", node.directory / "node.toml"],
                     stdout=log,
                     stderr=log,
                     env={**os.environ, "GOMAXPROCS": "2"},
-                    preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),  # noqa: PLW1509 - the recorder has one thread.
                     start_new_session=True,
                 )
             node.state = "up"

@@ -100,10 +100,12 @@ async def skip_lost_payloads(network: Network, generator: Random) -> None:
     while (await network.send_request(node, "status", "status?wait=0s"))[1].get("phase") != "deciding":
         await asyncio.sleep(0.01)
     number = node.status["round"]
-    await asyncio.sleep(generator.uniform(0.05, 0.3))
+    delay = max(interface.delay_seconds for interface in network.proxy.interfaces)
+    await asyncio.sleep(generator.uniform(4, 14) * delay)
     network.kill_nodes(network.nodes)
     for other in network.nodes:
         shutil.rmtree(other.directory / "data" / "payloads")
+    network.record_event("payload_loss")
     network.start_nodes(network.nodes)
 
     async def request_skips() -> None:

@@ -250,10 +250,13 @@ class Record:
     def describe_context(self, node: int, start: float, end: float) -> str:
         states = " ".join(f"{i.state}[{i.start:.2f},{i.end:.2f}]" for i in self.list_intervals(node, start, end))
         faults = [f"{event['name']}@{event['end']:.1f}" for event in self.by_kind["fault"] if event["end"] < end]
-        lags = [event["seconds"] for event in self.by_kind["recorder_lag"] if start <= event["end"] <= end + 1]
-        samples = [event for event in self.by_kind["cpu"] if start <= event["end"] <= end + 1]
+        lags, fsyncs, samples = (
+            [event for event in self.by_kind[kind] if start <= event["end"] <= end + 1]
+            for kind in ("recorder_lag", "slow_fsync", "cpu")
+        )
+        lag, fsync = (max((event["seconds"] for event in events), default=0) for events in (lags, fsyncs))
         idle, stolen = (sum(event[key] for event in samples) / max(len(samples), 1) for key in ("idle", "stolen"))
-        host = f"recorder lag {max(lags, default=0)} s, CPUs {idle:.0%} idle and {stolen:.0%} stolen"
+        host = f"recorder lag {lag} s, slowest fsync {fsync} s, CPUs {idle:.0%} idle and {stolen:.0%} stolen"
         return f"{states}; faults {faults[-2:]}; {host}"
 
 

@@ -8,7 +8,7 @@ from random import Random
 
 from promises import clients, faults, operations
 from promises.faults import Fault
-from promises.network import Network
+from promises.network import FIRST_API_PORT, FIRST_PEER_PORT, Network
 from promises.record import Event
 
 _LINK_FAULTS: list[Fault] = [
@@ -163,6 +163,8 @@ async def record_history(options: Options) -> list[Event]:
     weights = [generator.choice([1, 2, 3, 5, 8]) for _ in range(node_count)]
     if node_count > 5 and generator.random() < 0.5:
         weights[generator.randrange(options.full_nodes)] = 0
+    if node_count > FIRST_API_PORT - FIRST_PEER_PORT:
+        raise ValueError(f"the network has {node_count} nodes, expected at most {FIRST_API_PORT - FIRST_PEER_PORT}")
     options.directory.mkdir(parents=True)
     network = Network(
         options.binary, options.directory, options.full_nodes, weights, options.period, options.parameters

@@ -114,7 +114,10 @@ def check_publish_answers(record: Record) -> Assertions:
                 if event["name"] != first["name"]:
                     yield error in ("already_published", "late"), event
                 elif verdict:
-                    yield event["code"] == 202 or (error, verdict) == ("late", "missing"), event
+                    # Only an accept names the payload, so without its disk a node cannot recognize any other update.
+                    has_forgotten = any(first["end"] < time < event["end"] for time, _ in record.list_disk_losses(node))
+                    may_be_late = verdict == "missing" or (has_forgotten and verdict == "rejected")
+                    yield event["code"] == 202 or (error == "late" and may_be_late), event
             if error == "already_published":
                 yield any(other["start"] < event["end"] for other in others), event
             if error == "late" and verdict == "accept":
