@@ -35,7 +35,7 @@ def test_overflow_at_every_scale_restores_weights_and_scale(start_network: Start
     assert 0 < (flatten_weights(job.model) - flatten_weights(INITIAL)).abs().max() < 1
 
 
-def test_refused_spike_leaves_no_second_moments(start_network: StartNetwork) -> None:
+def test_clipped_spike_leaves_no_second_moments(start_network: StartNetwork) -> None:
     def train_lab(client: jinhollow.Client, seed: int) -> list[int]:
         job, state_counts = Job(seed), []
         with job.open_lab(client, steps_per_round=10) as lab:
@@ -43,7 +43,7 @@ def test_refused_spike_leaves_no_second_moments(start_network: StartNetwork) -> 
                 job.optimizer.param_groups[0]["lr"] = 3 if (seed, round_number) == (0, 2) else 0.003
                 job.run_steps(10)
                 state_counts.append(sum(bool(state["exp_avg_sq"].any()) for state in job.optimizer.state.values()))
-        assert seed > 0 or lab.results[1].reason == "rejected"
+        assert seed > 0 or lab.results[1].clip_factor < 1 / 32
         return state_counts
 
     assert run_labs(start_network(INITIAL, lab_count=5), train_lab) == [[6, 0]] + [[6, 6]] * 4

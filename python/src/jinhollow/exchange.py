@@ -40,7 +40,7 @@ class Load:
     backup: WeightBackup | None
     """If set, the tensors get these weights."""
     follows_refusal: bool
-    """Whether the last update was invalid or rejected."""
+    """Whether the last update was invalid, rejected, or clipped to almost nothing."""
 
 
 @dataclass(frozen=True)
@@ -316,7 +316,7 @@ class WeightExchange:
         # The second moments of a loss spike would shrink the steps of many later rounds, and quantized state is opaque.
         has_diverged, self._has_diverged = self._control.find_maximum(self._has_diverged) or was_refused, False
         if reset_count := self._optimizers.reset_state() if has_diverged else self._optimizers.reset_nonfinite_state():
-            cause = "the update was refused" if was_refused else "a value was not finite"
+            cause = "the update was refused or clipped to almost nothing" if was_refused else "a value was not finite"
             message = "round %d: reset the optimizer's state of %d parameters, because %s"
             logger.warning(message, round_number, reset_count, cause)
             self._masters.copy_parameters()

@@ -20,6 +20,8 @@ class RoundResult:
     """None if accepted; otherwise "missing", "rejected", "equivocation" or "banned"."""
     model_moved: bool = field(default=True, compare=False)
     """False if the round had too few updates, or a rollback or a skipped aggregate discarded them."""
+    clip_factor: float = field(default=1, compare=False)
+    """The share of the update's norm that the aggregate kept. It is 1 unless the round was the node's last."""
 
 
 @dataclass(frozen=True)
@@ -87,5 +89,5 @@ class NodeView:
     def find_upload(self, round_number: int) -> Upload | None:
         return self.upload if self.upload and self.upload.round_number == round_number else None
 
-    def find_exclusion_reason(self, round_number: int) -> str | None:
-        return next((result.reason for result in reversed(self.results) if result.round == round_number), None)
+    def find_result(self, round_number: int) -> RoundResult | None:
+        return next((result for result in reversed(self.results) if result.round == round_number), None)

@@ -22,6 +22,8 @@ _UPLOAD_STALL_SECONDS = 10.0
 # After SIGTERM: the same, and the time that steps wait for a round that can take them.
 _TERMINATION_SECONDS = 3.0
 _MAX_CONFIRMATION_AGE_SECONDS = 2.0
+# The audit accepts any norm, so an update that keeps less of it counts as refused: it may be a divergence.
+_MIN_CLIP_FACTOR = 1 / 32
 
 
 @dataclass(frozen=True)
@@ -82,7 +84,7 @@ class Schedule:
         self.submission: Submission | None = None
         """The last one, which may be that of an earlier round."""
         self.follows_refusal = False
-        """Whether the update before the present load was invalid or rejected."""
+        """Whether the update before the present load was invalid, rejected, or clipped below _MIN_CLIP_FACTOR."""
         self._options, self._weights, self._steps = options, weights, StepEstimate()
         self._step_start_time: float | None = None
         self._has_stepped = False
@@ -228,7 +230,8 @@ class Schedule:
     def _was_refused(self, view: NodeView) -> bool:
         upload = view.find_upload(self.round.number)
         is_invalid = upload is not None and upload.state == UploadState.INVALID
-        return is_invalid or view.find_exclusion_reason(self.round.number) == "rejected"
+        result = view.find_result(self.round.number)
+        return is_invalid or bool(result and (result.reason == "rejected" or result.clip_factor < _MIN_CLIP_FACTOR))
 
     def _classify_ending(self, view: NodeView) -> Ending:
         assert view.round
@@ -237,7 +240,7 @@ class Schedule:
         if self.update != Update.SUBMITTED:
             return Ending.MISSED if self.update == Update.PENDING else Ending.POSTPONED
         assert self.submission
-        is_missing = view.find_exclusion_reason(self.round.number) == "missing"
+        is_missing = (result := view.find_result(self.round.number)) and result.reason == "missing"
         return Ending.POSTPONED if self.submission.was_deferred and is_missing else Ending.SUBMITTED
 
     def _enter_round(self, now: float, view: NodeView) -> Action:

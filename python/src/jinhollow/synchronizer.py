@@ -359,11 +359,17 @@ class Synchronizer:
 
     def _fetch_results(self, previous: Round, status: Status, last_round: int) -> list[RoundResult]:
         """Return the results up to `last_round` that are not fetched yet, without those of paused rounds."""
-        results = []
+        results, clip_factors = [], {entry["number"]: entry.get("clip_factor") for entry in status.recent_rounds}
         for number in range(self._next_result_round, last_round + 1):
             page = self._fetch_ledger_page(number, is_required=number == previous.number)
             results += [
-                RoundResult(number, entry["outcome"] == "accept", entry.get("reason"), effect["model_moved"])
+                RoundResult(
+                    number,
+                    entry["outcome"] == "accept",
+                    entry.get("reason"),
+                    effect["model_moved"],
+                    clip_factors.get(number) or 1,
+                )
                 for effect in page.get("rounds", [])
                 for entry in page["entries"]
                 if entry["participant"] == status.participant and not effect["paused"]
