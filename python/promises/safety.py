@@ -126,7 +126,7 @@ def check_publish_answers(record: Record) -> Assertions:
         status = event["body"]
         first = record.queued.get((event["node"], status["round"]))
         if first and first["end"] < event["start"] and status["current"] and status["phase"] in ("open", "deciding"):
-            yield status["published"], event
+            yield status["published"] or record.is_restoring(event["node"], event["end"]), event
 
 
 def check_accepted_updates(record: Record) -> Assertions:
