@@ -112,10 +112,10 @@ func getOmittedSettings() Settings {
 // Period returns RoundPeriod as a time.Duration.
 func (s Settings) Period() time.Duration { return time.Duration(s.RoundPeriod) }
 
-// GetStragglerTimeout returns StragglerTimeout, or its default for a round of the given period: 3 s, or a fortieth of period
-// if that is more.
+// GetStragglerTimeout returns StragglerTimeout, or its default for a round of the given period: a fortieth of period, from
+// 3 to 10 s. The wait is part of the 60 s in which a round must finalize, and those do not grow with the period.
 func (s Settings) GetStragglerTimeout(period time.Duration) time.Duration {
-	return cmp.Or(time.Duration(s.StragglerTimeout), max(3*time.Second, period/40))
+	return cmp.Or(time.Duration(s.StragglerTimeout), min(max(3*time.Second, period/40), 10*time.Second))
 }
 
 // Validate returns an error that names every setting outside its range.

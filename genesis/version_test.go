@@ -30,7 +30,7 @@ func TestStragglerTimeoutHasADefaultAndChangesByVote(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for period, expected := range map[time.Duration]time.Duration{time.Second: 3 * time.Second, 2 * time.Minute: 3 * time.Second, time.Hour: 90 * time.Second} {
+	for period, expected := range map[time.Duration]time.Duration{time.Second: 3 * time.Second, 4 * time.Minute: 6 * time.Second, time.Hour: 10 * time.Second} {
 		if actual, voted := config.Settings.GetStragglerTimeout(period), amended.Settings.GetStragglerTimeout(period); actual != expected || voted != 45*time.Second {
 			t.Errorf("a period of %v has the timeouts %v and, after the vote, %v; expected %v and 45s", period, actual, voted, expected)
 		}
