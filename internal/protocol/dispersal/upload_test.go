@@ -209,11 +209,13 @@ func TestUploadIsSentAboutOnceAndNeverPausesForLong(t *testing.T) {
 		{"all stalled", 40_000_000, 100, repeatKind(stalled, 6), 1.05, 3 * time.Second},
 		{"all stalled, many segments", 1_000_000_000, 100, repeatKind(stalled, 6), 1, 4 * time.Second},
 		{"two unacknowledging", 40_000_000, 100, repeatKind(unacknowledging, 2), 1.4, 3 * time.Second},
+		{"most unacknowledging", 40_000_000, 100, repeatKind(unacknowledging, 4), 1.75, 3 * time.Second},
+		{"all unacknowledging", 40_000_000, 100, repeatKind(unacknowledging, 6), 2, 3 * time.Second},
 		{"two dripping", 40_000_000, 100, repeatKind(dripping, 2), 1.15, 2 * time.Second},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			u := newUplink(t, test.parameterCount, test.mbit, test.kinds...)
-			for round := range 4 {
+			for round := range 12 {
 				delayLimit, pauseLimit := test.maxDelay, maxPause
 				if round == 0 && slices.Contains(test.kinds, stalled) {
 					delayLimit, pauseLimit = min(u.GetPublishLead()-u.getUploadTime(test.mbit), timing.LongStragglerTimeout), timing.LongStragglerTimeout
