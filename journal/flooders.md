@@ -28,6 +28,23 @@ In the round of 84 s the vote stalled, which released the flooders.
 
 **Only base neighbours count towards "too many flood".** That rule protects an overloaded node, which requests duplicates from its base neighbours. Counting all peers would let rotating flooders switch the suspension off.
 
+## Two flaws of the first version
+
+**A release lasted for the whole round.** Two idle seconds without a quorum cause it, and with f flooders every honest node is needed. On saturated cores all 43 honest nodes released the flooders in round 1 of each run,
+and dispersal then relied on them as holders again. Now a peer that offends again after its release is suspended again, until the round is overdue. The price is that a network which needs a flooder's vote, beyond the fault bound, waits until then.
+
+The runs below have the scenario above, on shared cores of a host that withheld a fifth to two fifths of the CPU time. They are too few and too noisy to show a gain. No honest node suspended another in any of them.
+
+| After a release | Sync times | Lost of 129 |
+|---|---|---|
+| No suspension | Round 1 had no decision after 90 s, and the run ended | |
+| **Suspended again** | 60 s, 145 s, and over 60 s | 36 |
+| The same | 70, 33, 36 s | 10 |
+
+**Faulty creators could make a correct relay a flooder.** They give a node short notes, and its neighbour long ones with the same sequence numbers. The neighbour's copies are duplicates, and only the short notes have raised its budget.
+At 150 full nodes that exceeded the threshold, if one neighbour relays all 49 streams; at 100 it did not. A note that is not admitted is now charged at the length of the held one, up to twice the bytes of f full streams per neighbour.
+Treating conflicting notes as a fork would let one member switch the suspension off without a ban. A larger burst would be available to every flooder.
+
 ## A lower limit on events
 
 A limit of 192 events per chain instead of 792 might have made the admission class of flooding creators unnecessary. One simulated seed: 64 full nodes at 2% of the CPU speed, of which 21 emit all but 32 of their valid events,
