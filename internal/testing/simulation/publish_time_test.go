@@ -74,6 +74,8 @@ func checkPublishes(ctx context.Context, scenarioText string, counts *publishCou
 		lab   int
 		round uint64
 		at    time.Duration
+		// isAdvised is false if the lab only left timing.LastHeaderWindow, which saturated CPUs may exceed.
+		isAdvised bool
 	}
 	var advised []publication
 	firstOpenings, firstDecisions := map[uint64]time.Duration{}, map[uint64]time.Duration{}
@@ -92,7 +94,7 @@ func checkPublishes(ctx context.Context, scenarioText string, counts *publishCou
 			status := n.getStatus()
 			lead := min(status.PublishLead, timing.Defaults.GetSchedule(n.storage.GetConfig(event.Round), certificate.PeriodState{}).LastHeaderWindow())
 			if status.IsCurrent && status.Round == event.Round && status.NotSigningReason == "" && status.TimeToDeadline >= lead {
-				advised = append(advised, publication{int(n.id), event.Round, n.Now()})
+				advised = append(advised, publication{int(n.id), event.Round, n.Now(), status.TimeToDeadline >= status.PublishLead})
 			}
 			n.publish(event.Round, qualityGood, func(err error) {
 				if err != nil {
@@ -117,7 +119,7 @@ func checkPublishes(ctx context.Context, scenarioText string, counts *publishCou
 		case decision.Outcome == certificate.OutcomeAccept:
 			counts.advised.Add(1)
 		case slices.ContainsFunc(s.Faults, disconnectsLab):
-		case decision.Reason == "missing" || len(report.Violations) == 0:
+		case decision.Reason == "missing" && update.isAdvised || len(report.Violations) == 0:
 			return fmt.Errorf("lab %d published as advised in round %d and stayed connected, but is %s", update.lab, update.round, decision.Reason)
 		}
 	}
