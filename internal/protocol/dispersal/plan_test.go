@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -19,4 +20,16 @@ func TestCompletePiecesOfAStarvingUpdateAreAudited(t *testing.T) {
 			t.Fatalf("at %v chunks %#x are audited, expected %#x", f.now, f.entries[lightLab].audited, step.expected)
 		}
 	}
+}
+
+// See journal/bugs/bug-lab-chooses-compared-pieces.md.
+func TestPiecesAreNotAuditedWhileSeveralPrimaryOnesAreMissing(t *testing.T) {
+	knownbug.ExpectFailure(t, "chunks 0x3c00 are audited", func(t *testing.T) {
+		f, _ := newHolder(t)
+		f.closeRound(lightLab)
+		f.storeChunks(0x3c00, lightLab)
+		if f.advance(2 * time.Second); f.entries[lightLab].audited != 0 {
+			t.Fatalf("chunks %#x are audited, expected none", f.entries[lightLab].audited)
+		}
+	})
 }
