@@ -23,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--context-length", type=int, default=512)
     parser.add_argument("--learning-rate", type=float, default=1e-4)
     parser.add_argument("--output-directory", default="checkpoints")
+    parser.add_argument("--local", action="append", default=[], help="tensors that the loaded model lacks")
     return parser.parse_args()
 
 
@@ -60,7 +61,7 @@ def main() -> None:
     dataset: Any = [{"input_ids": sequence, "labels": sequence} for sequence in sequences]
     share = None if arguments.own_text else jinhollow.RoundDataset(dataset)
     trainer = transformers.Trainer(model, options, train_dataset=share or dataset)
-    trainer.add_callback(LabCallback(dataset=share, evaluate=evaluate_model))
+    trainer.add_callback(LabCallback(dataset=share, evaluate=evaluate_model, local=arguments.local))
     trainer.train()
 
 
