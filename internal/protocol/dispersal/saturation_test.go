@@ -3,7 +3,31 @@ package dispersal
 import (
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/straggler"
 )
+
+// See journal/bugs/bug-saturated-cpus-start-backoffs.md.
+func TestSaturatedCPUStartsNoBackoff(t *testing.T) {
+	for lag, expectedCount := range map[time.Duration]int{0: 1, 100 * millisecond: 0} {
+		f, _ := newHolder(t)
+		labs := f.listLightLabs(5)
+		f.dag.lag = lag
+		f.closeRound(labs...)
+		for _, lab := range labs[1:] {
+			f.dag.resolved.Add(lattice.Slot(lab))
+		}
+		f.advance(20 * time.Second)
+		f.machine.stragglers.AddRound(f.deliveries.waits, straggler.Outcome{
+			Number: 1, TimelyCount: len(labs), IsAccepted: func(genesis.Participant) bool { return true },
+		})
+		if inBackoff := f.machine.stragglers.ListLabsInBackoff(2); len(inBackoff) != expectedCount {
+			t.Errorf("with a lag of %v labs %v are in a backoff, expected %d", lag, inBackoff, expectedCount)
+		}
+	}
+}
 
 func TestSaturatedCPUCountsAsNeitherASlowLinkNorAFailedSource(t *testing.T) {
 	f, peer := newHolder(t)

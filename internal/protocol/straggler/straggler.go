@@ -54,6 +54,8 @@ type Rule struct {
 	// MaxHoldTime is the time for which an update may hold a round with SupplyLacking without starting a backoff.
 	MaxHoldTime      time.Duration
 	LabCount, Quorum int
+	// IsSaturated says that the node's CPU lags. That delays keys and offers, so the time counts towards no MaxHoldTime.
+	IsSaturated bool
 }
 
 type wait struct {
@@ -130,7 +132,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	}
 	for index := range r.waits {
 		w := &r.waits[index]
-		if w.supply == SupplyLacking && isPastDeadline && 2*incompleteCount <= r.LabCount {
+		if w.supply == SupplyLacking && isPastDeadline && !r.IsSaturated && 2*incompleteCount <= r.LabCount {
 			w.heldFor += interval
 		}
 		switch isStalled := r.minorityFor >= r.Timeout && w.idleFor >= r.getTimeout(w, isPastDeadline); {
