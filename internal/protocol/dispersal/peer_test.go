@@ -17,6 +17,7 @@ var invalidMessages = map[string]Message{
 	"unknown chunk":       {Requests: listSegments(1<<stripeCount, lightLab)},
 	"unknown interest":    {Interest: 1 << stripeCount},
 	"partial entry":       {Rejections: ChunkList{0}},
+	"short progress":      {Progress: []byte{1}},
 	"short reveal":        {Reveal: []byte{1}},
 	"too many requests":   {Requests: slices.Repeat(listSegments(1, lightLab), maxPendingSegments+1)},
 }
@@ -68,6 +69,7 @@ func FuzzPeerMessages(fuzzer *testing.F) {
 	valid := Message{
 		Round: 1, IsHello: true, Interest: 3, FirstCopies: 5, Announcements: listChunks(allChunks, lightLab),
 		Requests: listSegments(3, lightLab), Rejections: listChunks(1<<15, lightLab), ClosingProof: []byte(validProof), Reveal: make([]byte, 64),
+		ReceivedCount: 1, Progress: []byte{0, 0, 0, 0, 0, 1},
 	}
 	for _, message := range invalidMessages {
 		message.Round = 1

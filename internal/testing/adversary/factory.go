@@ -123,6 +123,9 @@ func (f *Factory) NewDispersal(random *rand.Rand) dispersal.Protocol {
 	if f.HasKind(TransferKinds...) {
 		result = &Transfer{Protocol: result, factory: f}
 	}
+	if f.HasKind(scenario.AdversaryCensor) {
+		result = &falseProgress{Protocol: result, factory: f}
+	}
 	if m := f.getMutator(); m != nil {
 		result = mutatedDispersal{result, m}
 	}
