@@ -164,9 +164,9 @@ def test_interfaces_follow_nccl_setting(setting: str, expected: str) -> None:
     assert select_nccl_interfaces(["lo", "docker0", "eth1", "eth10", "ib0"], setting) == expected.split()
 
 
-def fail_in_sharded_forward_pass_on_rank_one() -> str:
+def fail_in_sharded_forward_pass_on_rank_one(error_seconds: float) -> str:
     distributed.init_process_group("gloo", timeout=datetime.timedelta(seconds=10))
-    jinhollow.lab._EVALUATION_ERROR_SECONDS = 1
+    jinhollow.lab._EVALUATION_ERROR_SECONDS = error_seconds
     model, mesh = copy.deepcopy(INITIAL), distributed.init_device_mesh("cpu", (2,))
     for module in (model[0], model[2], model):
         fsdp.fully_shard(module, mesh=mesh)
@@ -176,9 +176,12 @@ def fail_in_sharded_forward_pass_on_rank_one() -> str:
     return repr(raised.value)
 
 
-def test_error_in_sharded_evaluation_on_one_rank_is_raised(start_network: StartNetwork, tmp_path: Path) -> None:
+@pytest.mark.parametrize("error_seconds", [1, 30])
+def test_error_in_sharded_evaluation_on_one_rank_is_raised(
+    start_network: StartNetwork, tmp_path: Path, error_seconds: float
+) -> None:
     with start_ranks(
-        start_network(INITIAL)[0], tmp_path, 2, fail_in_sharded_forward_pass_on_rank_one
+        start_network(INITIAL)[0], tmp_path, 2, fail_in_sharded_forward_pass_on_rank_one, error_seconds
     ) as wait_for_ranks:
         assert wait_for_ranks()[1] == "MemoryError('injected')"
 

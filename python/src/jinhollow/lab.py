@@ -460,7 +460,10 @@ class Lab:
             self._control.is_connected &= isinstance(error, Exception)
             if self._control.is_connected:
                 logger.error("round %d: evaluate has failed on rank %d: %r", self.round, self._control.rank, error)
-            failed_rank = self._control.find_maxima([self._control.rank], _EVALUATION_ERROR_SECONDS)[0]
+            try:
+                failed_rank = self._control.find_maxima([self._control.rank], _EVALUATION_ERROR_SECONDS)[0]
+            except RuntimeError:  # The job's own timeout is shorter, and must not hide `error`.
+                self._control.is_connected, failed_rank = False, 0
             self._replicas.reset_iteration()
             if isinstance(error, Exception):
                 self._control.raise_on_all_ranks(error, failed_rank)
