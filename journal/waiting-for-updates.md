@@ -41,6 +41,7 @@ other labs die in each round. Against persistent cheaters the two are equal from
 | When no backoff starts | If over two fifths of all labs would get one. With 26 of 30 missing, overload gave one to the other 4 | Two fifths of the timely updates |
 | A drip that is accepted | | Over a quarter of the grace period starts a backoff at once, which an accept does not end. The lab could otherwise hold every other round |
 | The default at a long period | A fortieth of the period without a bound. At 10 minutes, three frozen labs held the decision for 15.3 s instead of 5.9 s, and on slow links the model took 63.4 s, which broke promise 4 | At most 10 s. The 60 s of that promise do not grow with the period, and neither does a segment |
+| When most labs count as idle in an early round | After `straggler_timeout`. If half of the labs had lost their keys, the audit of the others waited for them, so all were idle and the round waited for its deadline | After the 15 s at which they would stall |
 
 Two later seeds found gaps. A third of the labs dripped, which kept the audit from approving any update, so a hold that counted only while most were resolved never did.
 And nodes that restarted after another had cut waited 15 s for an update that a quorum had refused.

@@ -111,7 +111,11 @@ func (r *Round) getTimeout(w *wait, isPastDeadline bool) time.Duration {
 
 // Advance takes the Supply of every participant's update in the last interval of a closed round.
 func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []Supply) {
-	incompleteCount, idleCount := 0, 0
+	incompleteCount, idleCount, idleTimeout := 0, 0, r.Timeout
+	if !isPastDeadline {
+		// With a shorter one, the updates whose audit waits for a keyless one would keep that from ever stalling.
+		idleTimeout = max(r.Timeout, r.LongTimeout)
+	}
 	for index, supply := range supplies {
 		w := &r.waits[index]
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
@@ -123,7 +127,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 		if w.supply, w.hasProgressed = supply, false; supply == SupplyLacking || supply == SupplyQueued {
 			incompleteCount++
 		}
-		if supply != SupplyNone && w.idleFor >= r.Timeout && !w.isInBackoff {
+		if supply != SupplyNone && w.idleFor >= idleTimeout && !w.isInBackoff {
 			idleCount++
 		}
 	}
