@@ -242,7 +242,7 @@ paths:
                     items:
                       type: object
                       additionalProperties: false
-                      required: [participant, name, weight, steps, clip_factor, reputation, effect, agreement]
+                      required: [participant, name, weight, steps, clip_factor, reputation, effect, agreement, response]
                       properties:
                         participant: {$ref: "#/components/schemas/Count"}
                         name: {type: string}
@@ -252,6 +252,7 @@ paths:
                         reputation: {type: number, minimum: 0, maximum: 1, description: The share of the weight with which the update counted.}
                         effect: {type: [number, "null"], description: "How much the lab's update of the previous round lowered the other labs' loss. 1 is the typical magnitude."}
                         agreement: {type: [number, "null"], description: "That update's inner product with theirs. 1 is the typical magnitude."}
+                        response: {type: [number, "null"], description: "The same for the changes from the updates before."}
         default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/sample:
     get:
@@ -288,8 +289,7 @@ paths:
       summary: Score the other labs' updates of a finalized round. The node stores nothing. 410 if it lacks the round's aggregate.
       parameters: [{$ref: "#/components/parameters/Round"}]
       requestBody:
-        description: The probe. It is the lab's gradient at the model before the round, and then that at the model after it, each as little-endian float32 in the order of the sample.
-        required: true
+        description: The probe. It is the lab's gradient at the model before the round, and then that at the model after it, each as little-endian float32 in the order of the sample. Without a body the node scores by the updates alone.
         content: {application/octet-stream: {}}
       responses:
         "200":

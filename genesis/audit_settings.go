@@ -2,12 +2,12 @@ package genesis
 
 // AuditSettings configures the update audit. docs/protocol.md defines the checks.
 type AuditSettings struct {
-	// SketchRounds is the number of rounds for which a node keeps the sketches of updates.
+	// SketchRounds is the number of rounds for which a node keeps the sampled signs of updates.
 	SketchRounds int `toml:"sketch_rounds" json:"sketch_rounds"`
-	// BehaviorChecks enables the checks that ask whether an update looks like training.
+	// BehaviorChecks lets the labs' scores of each other set their reputation and withhold their credit.
 	BehaviorChecks bool `toml:"behavior_checks" json:"behavior_checks"`
-	// ConflictCheck enables the one among them that excludes a group of labs whose data contradicts the others'.
-	ConflictCheck bool `toml:"conflict_check" json:"conflict_check"`
+	// ConflictCheck has no effect since protocol version 5.
+	ConflictCheck bool `toml:"conflict_check,omitempty" json:"conflict_check,omitempty"`
 	Version1Thresholds
 }
 
@@ -26,7 +26,7 @@ type Version1Thresholds struct {
 
 // DefaultAuditSettings returns the defaults.
 func DefaultAuditSettings() AuditSettings {
-	return AuditSettings{SketchRounds: 256, BehaviorChecks: true, ConflictCheck: true}
+	return AuditSettings{SketchRounds: 256, BehaviorChecks: true}
 }
 
 // Validate returns an error that names a setting outside its range.

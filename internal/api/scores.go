@@ -93,6 +93,9 @@ func (s *Server) postScores(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if len(body) == 0 {
+		valueCount = 0
+	}
 	values := make([]float32, 2*valueCount)
 	if _, err := binary.Decode(body, binary.LittleEndian, values); err != nil {
 		return newBadRequest("the probe has %d bytes, expected %d for two gradients of %d values", len(body), 8*valueCount, valueCount)
@@ -101,7 +104,7 @@ func (s *Server) postScores(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return newBadRequest("%v", err)
 	}
-	return writeJSON(w, Scores{append([]byte{}, scores...)})
+	return writeJSON(w, Scores{scores})
 }
 
 // GetSample returns the parameters that a probe of a finalized round covers.

@@ -10,7 +10,7 @@ import (
 
 func TestEveryReasonHasTexts(t *testing.T) {
 	for reason := ReasonUnavailable; reason.isKnown(); reason++ {
-		if text := (Refusal{Reason: reason, Value: 0.5}).String(); strings.Contains(text, "%!") || reason.GetAdvice() == "" {
+		if text := (Refusal{Reason: reason, Value: 0.5}).String(); strings.Contains(text, "%!") || (reason.GetAdvice() == "") != (reasonTexts[reason].detail == retiredDetail) {
 			t.Errorf("reason %d has text %q and advice %q", reason, text, reason.GetAdvice())
 		}
 	}

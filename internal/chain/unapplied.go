@@ -11,13 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// UnappliedUpdate was accepted in a round whose base model is also that of the round in progress. So the model has not
-// taken it, or a rollback has undone it.
-type UnappliedUpdate struct {
-	Round       uint64
-	PayloadHash signing.Hash
-}
-
 type unappliedKey struct {
 	participant genesis.Participant
 	fingerprint fingerprint.Fingerprint
@@ -29,29 +22,28 @@ type unappliedIndex struct {
 	// updates holds the accepts of readRounds, which precede round and have the base model baseHash.
 	round      uint64
 	baseHash   signing.Hash
-	updates    map[unappliedKey]UnappliedUpdate
+	updates    map[unappliedKey]bool
 	readRounds map[uint64]bool
 	// baseHashes holds, by round, the base model hashes that the last refresh has used.
 	baseHashes map[uint64]signing.Hash
 }
 
-// FindUnappliedUpdate returns the latest UnappliedUpdate of participant with the given fingerprint. It returns false
-// if there is none, or if round is not in progress.
-func (c *Chain) FindUnappliedUpdate(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) (UnappliedUpdate, bool) {
+// IsUnapplied reports whether an update of participant with the given fingerprint was accepted in a round whose base model
+// is also that of round. The model has then not taken it, or a rollback has undone it. It is false if round is not in progress.
+func (c *Chain) IsUnapplied(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool {
 	c.unapplied.mutex.Lock()
 	defer c.unapplied.mutex.Unlock()
 	if head := c.GetHead(); c.unapplied.round != round && round == head.CertifiedRound+1 {
 		c.refreshUnapplied(head)
 	}
-	update, isFound := c.unapplied.updates[unappliedKey{participant, value}]
-	return update, isFound && c.unapplied.round == round
+	return c.unapplied.updates[unappliedKey{participant, value}] && c.unapplied.round == round
 }
 
 // refreshUnapplied reads only the rounds that a rollback has undone, and the unmoved ones before those and before the round in progress.
 func (c *Chain) refreshUnapplied(head *Head) {
 	index, archive := &c.unapplied, c.GetArchive()
 	if index.updates == nil || index.baseHash != head.ModelHash {
-		index.updates, index.readRounds = map[unappliedKey]UnappliedUpdate{}, map[uint64]bool{}
+		index.updates, index.readRounds = map[unappliedKey]bool{}, map[uint64]bool{}
 	}
 	cachedHashes := index.baseHashes
 	index.round, index.baseHash = head.CertifiedRound+1, head.ModelHash
@@ -120,10 +112,7 @@ func (c *Chain) addUnappliedRound(round uint64) bool {
 		return false
 	}
 	for _, participant := range decision.Table.Accepted() {
-		payloadHash := decision.Table[participant].PayloadHash
-		if key := (unappliedKey{participant, fingerprint.FromPayloadHash(payloadHash)}); c.unapplied.updates[key].Round < round {
-			c.unapplied.updates[key] = UnappliedUpdate{round, payloadHash}
-		}
+		c.unapplied.updates[unappliedKey{participant, fingerprint.FromPayloadHash(decision.Table[participant].PayloadHash)}] = true
 	}
 	return true
 }

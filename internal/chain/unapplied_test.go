@@ -52,8 +52,8 @@ func TestUpdateOfRound1IsUnappliedOnlyOnTheMigratedInitialModel(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if _, actual := c.FindUnappliedUpdate(uint64(len(test.rounds)+1), 0, value); actual != test.expected {
-			t.Errorf("%s: FindUnappliedUpdate reports %t, expected %t", test.name, actual, test.expected)
+		if actual := c.IsUnapplied(uint64(len(test.rounds)+1), 0, value); actual != test.expected {
+			t.Errorf("%s: IsUnapplied reports %t, expected %t", test.name, actual, test.expected)
 		}
 	}
 }

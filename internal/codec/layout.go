@@ -129,6 +129,25 @@ func (l Layout) countBlocksBefore(stripe, end int) int {
 // GetGlobalBlock returns the index among all blocks of a stripe's block.
 func (l Layout) GetGlobalBlock(stripe, index int) int { return index*l.StripeCount + stripe }
 
+// BlockRange is the blocks [Start, End) of one stripe.
+type BlockRange struct{ Stripe, Start, End int }
+
+// ListTrainedRanges returns, for each trained tensor that has blocks in any of stripes, its blocks in each such stripe.
+func (l Layout) ListTrainedRanges(stripes []int) (tensorRanges [][]BlockRange) {
+	for _, tensor := range l.tensors {
+		var ranges []BlockRange
+		for _, stripe := range stripes {
+			if start, end := l.countBlocksBefore(stripe, tensor.firstBlock), l.countBlocksBefore(stripe, tensor.endBlock); start < end {
+				ranges = append(ranges, BlockRange{stripe, start, end})
+			}
+		}
+		if tensor.Kind == genesis.Trained && ranges != nil {
+			tensorRanges = append(tensorRanges, ranges)
+		}
+	}
+	return tensorRanges
+}
+
 // BlockCursor maps global block indexes to parameters. It searches only when the tensor changes.
 type BlockCursor struct {
 	tensors []tensorBlocks

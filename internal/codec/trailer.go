@@ -33,8 +33,10 @@ const (
 	Effect ScoreKind = iota
 	// Agreement is its inner product with the scoring lab's update of the same round.
 	Agreement
+	// Response is the inner product of the two labs' changes from their previous updates.
+	Response
 	// ScoreKindCount is the number of bytes of Trailer.Scores per member.
-	ScoreKindCount = 2
+	ScoreKindCount = 3
 )
 
 // GetScore returns one score of a trailer from ReadTrailer.

@@ -10,8 +10,10 @@ package fingerprint
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -55,25 +57,25 @@ func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
 		}
 		position += stride
 	}
+	if sum == 0 {
+		sum = sumAveragedBlocks(layout, stripe, piece)
+	}
 	return truncateSum(sum)
 }
 
-// ComputeSigns is ComputePiece for only the signs, which an upload has at every width. It also counts the nonzero blocks.
-func ComputeSigns(layout codec.Layout, stripe int, piece []byte) (_ Fingerprint, nonzeroCount int) {
-	var sum uint64
-	var group codec.Group
-	position, stride := uint64(layout.GetGlobalBlock(stripe, 0)), uint64(layout.GetGlobalBlock(0, 1))
+// sumAveragedBlocks identifies a piece without trained values. In any other it would let a lab vary a replay at no cost.
+func sumAveragedBlocks(layout codec.Layout, stripe int, piece []byte) (sum uint64) {
+	cursor := layout.NewBlockCursor()
 	for index := range layout.GetBlockCount(stripe) {
-		if uint(index)%codec.GroupBlocks == 0 {
-			layout.LoadGroup(&group, piece, index/codec.GroupBlocks)
+		if span := cursor.GetSpan(layout.GetGlobalBlock(stripe, index)); span.Kind == genesis.Averaged {
+			for position, value := range layout.DecodeRaw(piece, index, piece[layout.LocateExtension(stripe, index):]) {
+				if value != 0 {
+					sum += foldProduct(uint64(math.Float32bits(value))^0xa0761d6478bd642f, uint64(codec.RawBlockSize*layout.GetGlobalBlock(stripe, index)+position)^0x589965cc75374cc3)
+				}
+			}
 		}
-		if block := group.GetBlock(index); block.ScaleCode != 0 {
-			sum += foldProduct(foldProduct(block.Plane2^0x8ebc6af09c88c6e3, position^0x589965cc75374cc3), 0xa0761d6478bd642f)
-			nonzeroCount++
-		}
-		position += stride
 	}
-	return truncateSum(sum), nonzeroCount
+	return sum
 }
 
 // Sum returns the fingerprint of an update from the terms of all its pieces.

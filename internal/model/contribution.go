@@ -15,7 +15,7 @@ import (
 // Pieces are statistically alike, so one stripe stands for the update. The first two fields are zero for a lab without a share
 // in the step, and all are in a round without a step. Before version 5 a record has only those two.
 //
-//	| step count u32 | 1 + scale code reduction u8 | reputation u8 | harm u8 | effect u8 | agreement u8 |
+//	| step count u32 | 1 + scale code reduction u8 | reputation u8 | harm u8 | effect u8 | agreement u8 | response u8 |
 const (
 	reductionOffset = 4
 	standingOffset  = 5
@@ -32,9 +32,10 @@ type Contribution struct {
 	ClipFactor float64 `json:"clip_factor"`
 	// Reputation is the share of Weight with which the update counted.
 	Reputation float64 `json:"reputation"`
-	// Effect and Agreement are the other labs' scores of this lab's update of the previous round, or nil. 1 is the typical magnitude.
+	// Effect, Agreement and Response are the other labs' scores of this lab's update of the previous round, or nil. 1 is the typical magnitude.
 	Effect    *float64 `json:"effect"`
 	Agreement *float64 `json:"agreement"`
+	Response  *float64 `json:"response"`
 }
 
 func (r Rules) getRecordSize() int {
@@ -55,10 +56,11 @@ func (r Rules) countContributionBytes(stripe int) int {
 func (j *stripeJob) putContributions(records []byte) {
 	getRecord := func(participant int) []byte { return records[participant/j.Layout.StripeCount*j.getRecordSize():] }
 	for participant := j.stripe; participant < len(j.Roster); participant += j.Layout.StripeCount {
-		standing := j.standings[participant]
-		copy(getRecord(participant)[standingOffset:], []byte{
-			standing.Reputation, standing.Harm, byte(j.scores[codec.Effect][participant]), byte(j.scores[codec.Agreement][participant]),
-		})
+		record := getRecord(participant)
+		record[standingOffset], record[standingOffset+1] = j.standings[participant].Reputation, j.standings[participant].Harm
+		for kind, scores := range j.scores {
+			record[scoresOffset+kind] = byte(scores[participant])
+		}
 	}
 	for index, piece := range j.pieces {
 		if participant := int(piece.Participant); participant%j.Layout.StripeCount == j.stripe {
@@ -102,6 +104,7 @@ func (r Rules) ReadContributions(aggregate io.ReaderAt) ([]Contribution, error) 
 			scores := record[scoresOffset:]
 			contribution.Reputation = float64(record[standingOffset]) / certificate.FullReputation
 			contribution.Effect, contribution.Agreement = Score(scores[codec.Effect]).toRatio(), Score(scores[codec.Agreement]).toRatio()
+			contribution.Response = Score(scores[codec.Response]).toRatio()
 		}
 		contributions = append(contributions, contribution)
 	}

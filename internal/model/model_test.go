@@ -222,7 +222,7 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 // The expected hash is a constant, so the test also compares compilers: run it with GOARCH=386, and where
 // Go fuses multiplications and additions: with GOAMD64=v3 and -tags purego, or GOARCH=arm64 and -exec qemu-aarch64.
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
-	const expectedHash = "e0f59dc974f6b1c6af4b3c9ce336e4da05bbb1942a18ad8f0d12ce2492697499"
+	const expectedHash = "48b62de99611ba6c722cf7d4e446f7a3d47d8b593aed5095f6b42b8a1e91b048"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},
@@ -283,8 +283,8 @@ func TestMomentumDecaysToZero(t *testing.T) {
 	for range 400 {
 		applyVectors(t, state, defaultStep, zeros, zeros, zeros)
 	}
-	var momentum [codec.BlockSize]float32
-	if state.DecodeMomentum(0, &momentum); !slices.Equal(momentum[:], zeros) {
+	momentum := make([]float32, len(zeros))
+	if state.decodeRange(momentumSection, 0, momentum); !slices.Equal(momentum, zeros) {
 		t.Errorf("momentum is %v, expected zeros", momentum)
 	}
 }
@@ -351,7 +351,7 @@ func FuzzCheckpointAndResult(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, checkpoint, result []byte, version int) {
 		if sketches, err := rules.ReadSketches(bytes.NewReader(result)); err == nil {
-			scorer := NewScorer(sketches, sketches)
+			scorer := NewScorer(ScoredRound{sketches, update}, ScoredRound{sketches, update})
 			gradient := slices.Repeat([]float32{1}, scorer.CountProbeValues())
 			must(scorer.ComputeScores(0, Probe{gradient, gradient}))
 			must(rules.ReadStandings(bytes.NewReader(result)))

@@ -16,42 +16,57 @@ const maxSteadyCost = 4
 
 // Scorer lets one lab score the updates of a round. Its arithmetic is the lab's own, and no part of consensus.
 //
-// By the trapezoid rule, an update's part of the decrease of the lab's loss, curvature included, is its inner product with the
-// mean of the gradients before and after the step. That is negative for poison, but also for a lab with other data, which pulls
-// the same way in every round. So the effect disregards the steady cost: what the lab's previous update would also have cost,
-// at both ends of the step. Poison that follows the gradient or the model's steps has little of it.
+// A lab with other data pulls against the majority in every round, as a poisoner does. Both scores that can cost a lab
+// something therefore compare its update with its previous one:
+//
+//   - By the trapezoid rule, an update's part of the decrease of the scorer's loss, curvature included, is its inner product
+//     with the mean of the gradients before and after the step. The effect disregards the steady cost: what the previous update
+//     would also have cost, at both ends of the step. Poison that follows the gradient or the model's steps has little of it.
+//   - The response is the inner product of the two labs' changes from the previous update. Training on any data responds to a
+//     step of the model in a similar way, and a flipped update in the opposite way.
 type Scorer struct {
-	// current is of the scored round, and previous of the last one before it that took a step.
-	current, previous *Sketches
-	spans             []codec.Span
-	// offsets maps the Start of each of spans to its index in a gradient of a Probe.
+	current, previous ScoredRound
+	// blocks holds those of both samples, in parameter order.
+	blocks []probedBlock
+	// offsets maps the Start of each of blocks to its index in a vector such as Probe.Before.
 	offsets    map[int]int
 	valueCount int
 }
 
+// ScoredRound is what the scoring lab has of one round.
+type ScoredRound struct {
+	Sketches
+	// OwnPieces is its own update, or nil.
+	OwnPieces [][]byte
+}
+
 // Probe holds a lab's gradients at the models before and after a round's step, on the parameters of Scorer.ListSpans.
+// The zero value gives no effects.
 type Probe struct{ Before, After []float32 }
 
-// NewScorer takes the sketches of a round, and those of the last earlier round that took a step. Either may be empty.
-func NewScorer(current, previous *Sketches) *Scorer {
+// NewScorer takes a round, and the last earlier one that took a step. Either may be empty.
+func NewScorer(current, previous ScoredRound) *Scorer {
 	s := &Scorer{current: current, previous: previous, offsets: map[int]int{}}
 	if current.IsEmpty() {
 		return s
 	}
-	for _, block := range slices.Concat(current.blocks, previous.blocks) {
-		s.spans = append(s.spans, block.Span)
-	}
-	slices.SortFunc(s.spans, func(first, second codec.Span) int { return first.Start - second.Start })
-	s.spans = slices.Compact(s.spans)
-	for _, span := range s.spans {
-		s.offsets[span.Start] = s.valueCount
-		s.valueCount += span.End - span.Start
+	s.blocks = slices.Concat(current.blocks, previous.blocks)
+	slices.SortFunc(s.blocks, func(first, second probedBlock) int { return first.Start - second.Start })
+	s.blocks = slices.CompactFunc(s.blocks, func(first, second probedBlock) bool { return first.Start == second.Start })
+	for _, block := range s.blocks {
+		s.offsets[block.Start] = s.valueCount
+		s.valueCount += block.End - block.Start
 	}
 	return s
 }
 
 // ListSpans returns the parameters that a Probe covers, in ascending order.
-func (s *Scorer) ListSpans() []codec.Span { return s.spans }
+func (s *Scorer) ListSpans() (spans []codec.Span) {
+	for _, block := range s.blocks {
+		spans = append(spans, block.Span)
+	}
+	return spans
+}
 
 // CountProbeValues returns the length of each gradient of a Probe.
 func (s *Scorer) CountProbeValues() int { return s.valueCount }
@@ -59,57 +74,99 @@ func (s *Scorer) CountProbeValues() int { return s.valueCount }
 // ComputeScores returns the codec.Trailer.Scores of the next update of the lab self.
 func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, error) {
 	for _, gradient := range [][]float32{probe.Before, probe.After} {
-		if len(gradient) != s.valueCount {
+		if len(gradient) != s.valueCount && len(probe.Before)+len(probe.After) > 0 {
 			return nil, fmt.Errorf("a gradient of the probe has %d values, expected %d", len(gradient), s.valueCount)
 		}
 		if index := codec.FindNonFinite(gradient); index >= 0 {
 			return nil, fmt.Errorf("value %d of a gradient of the probe is %v, expected a finite value", index, gradient[index])
 		}
 	}
-	if s.current.IsEmpty() {
-		return nil, nil
-	}
-	before, after := s.sketchGradient(s.current, probe.Before), s.sketchGradient(s.current, probe.After)
-	previousBefore, previousAfter := s.sketchGradient(s.previous, probe.Before), s.sketchGradient(s.previous, probe.After)
+	before, after, change := s.sketchVector(probe.Before), s.sketchVector(probe.After), s.sketchVector(s.computeOwnChange())
 	own := s.current.decodeSketch(self)
 	var others []genesis.Participant
 	var weights []int
-	var effects, steadyCosts, agreements []float64
+	var values [codec.ScoreKindCount][]float64
+	var steadyCosts []float64
 	for participant := range genesis.Participant(len(s.current.roster)) {
 		update, previous := s.current.decodeSketch(participant), s.previous.decodeSketch(participant)
-		if participant == self || update.isZero() {
+		norm, previousNorm := math.Sqrt(update.multiply(update)), math.Sqrt(previous.multiply(previous))
+		if participant == self || norm == 0 {
 			continue
 		}
-		var steadyCost float64
-		if !previous.isZero() {
-			steadyCost = max(-max(previousBefore.multiply(previous), previousAfter.multiply(previous)), 0)
-			steadyCost *= math.Sqrt(update.multiply(update) / previous.multiply(previous))
+		steadyCost, response := 0.0, change.current.multiply(update)/norm
+		if previousNorm > 0 {
+			steadyCost = max(-max(before.previous.multiply(previous), after.previous.multiply(previous)), 0) * norm / previousNorm
+			response -= change.previous.multiply(previous) / previousNorm
 		}
 		others, weights, steadyCosts = append(others, participant), append(weights, s.current.roster[participant]), append(steadyCosts, steadyCost)
-		effects, agreements = append(effects, (before.multiply(update)+after.multiply(update))/2), append(agreements, own.multiply(update))
+		values[codec.Effect] = append(values[codec.Effect], (before.current.multiply(update)+after.current.multiply(update))/2)
+		values[codec.Agreement] = append(values[codec.Agreement], own.multiply(update))
+		values[codec.Response] = append(values[codec.Response], response)
 	}
-	limit := maxSteadyCost * findTypicalMagnitude(effects, weights)
+	limit := maxSteadyCost * findTypicalMagnitude(values[codec.Effect], weights)
 	for index, steadyCost := range steadyCosts {
-		effects[index] += min(steadyCost, limit)
+		values[codec.Effect][index] += min(steadyCost, limit)
 	}
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
-	for kind, values := range [...][]float64{codec.Effect: effects, codec.Agreement: agreements} {
-		for index, typical := 0, findTypicalMagnitude(values, weights); typical > 0 && index < len(values); index++ {
-			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[index] / typical))
+	for kind := range values {
+		for index, typical := 0, findTypicalMagnitude(values[kind], weights); typical > 0 && index < len(others); index++ {
+			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[kind][index] / typical))
 		}
 	}
 	return scores, nil
 }
 
-// sketchGradient sums one gradient of a Probe as sketches sum the updates.
-func (s *Scorer) sketchGradient(sketches *Sketches, gradient []float32) sketch {
-	sums := make(sketch, len(sketches.divisors)*codec.BlockSize)
-	for _, block := range sketches.blocks {
-		for position, value := range gradient[s.offsets[block.Start]:][:block.End-block.Start] {
-			sums[block.sketchBlock*codec.BlockSize+position] += float64(block.sign * value)
-		}
+// computeOwnChange returns the difference of the directions of the lab's two updates, or nil if it lacks one.
+func (s *Scorer) computeOwnChange() []float32 {
+	change, previous := s.decodeDirection(s.current), s.decodeDirection(s.previous)
+	if change == nil || previous == nil {
+		return nil
 	}
-	return sums
+	for index, value := range previous {
+		change[index] -= value
+	}
+	return change
+}
+
+// decodeDirection returns the lab's own update of a round on s.blocks, scaled to a norm of 1, or nil.
+func (s *Scorer) decodeDirection(round ScoredRound) (values []float32) {
+	if round.OwnPieces == nil || round.IsEmpty() {
+		return nil
+	}
+	var decoded [codec.BlockSize]float32
+	for _, block := range s.blocks {
+		round.layout.GetBlock(round.OwnPieces[block.index%len(round.OwnPieces)], block.index/len(round.OwnPieces)).Decode(&decoded)
+		values = append(values, decoded[:block.End-block.Start]...)
+	}
+	var squareSum float64
+	for _, value := range values {
+		squareSum += float64(value) * float64(value)
+	}
+	if squareSum == 0 {
+		return nil
+	}
+	for index := range values {
+		values[index] /= float32(math.Sqrt(squareSum))
+	}
+	return values
+}
+
+// sketchedVector is a vector on the blocks of a Scorer, summed as the sketches of each of its rounds sum the updates.
+type sketchedVector struct{ current, previous sketch }
+
+// sketchVector takes no values as zeros.
+func (s *Scorer) sketchVector(values []float32) sketchedVector {
+	sumBlocks := func(sketches Sketches) sketch {
+		sums := make(sketch, len(sketches.divisors)*codec.BlockSize)
+		for index := 0; len(values) > 0 && index < len(sketches.blocks); index++ {
+			block := sketches.blocks[index]
+			for position, value := range values[s.offsets[block.Start]:][:block.End-block.Start] {
+				sums[block.sketchBlock*codec.BlockSize+position] += float64(block.sign * value)
+			}
+		}
+		return sums
+	}
+	return sketchedVector{sumBlocks(s.current.Sketches), sumBlocks(s.previous.Sketches)}
 }
 
 func findTypicalMagnitude(values []float64, weights []int) float64 {

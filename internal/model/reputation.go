@@ -19,8 +19,8 @@ const (
 	// maxCutoff is so far above any deficit that its factors are nearly full.
 	maxCutoff = 1 << 24
 
-	// An effect may fall short by a tolerance. It is maxTolerance while the typical lab has no effect, and the scores are
-	// mostly noise, and minTolerance once that has a whole unit.
+	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
+	// mostly noise, and minTolerance once that is a whole unit.
 	minTolerance, maxTolerance = 64, 154
 	// Harm counts the shortfalls beyond it, each of at most one unit, so that two units reach certificate.MaxPaidHarm.
 	scorePerHarm = 2 * unitScore / (certificate.MaxPaidHarm + 1)
@@ -107,9 +107,10 @@ func (t scoreTable) computeFactors(roster Roster) []int {
 
 // updateStandings sets j.scores, and j.standings to those that follow previous.
 func (j *stripeJob) updateStandings(previous certificate.Standings) {
-	effects, agreements := j.combineScores(codec.Effect), j.combineScores(codec.Agreement)
-	j.scores = [...]scoreTable{codec.Effect: effects, codec.Agreement: agreements}
-	factors, harms := effects.computeFactors(j.Roster), computeHarms(effects, agreements, j.Roster)
+	for kind := range j.scores {
+		j.scores[kind] = j.combineScores(codec.ScoreKind(kind))
+	}
+	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster), j.computeHarms()
 	for participant := range j.Roster {
 		standing := previous.Get(genesis.Participant(participant))
 		reputation := min(int(standing.Reputation)+reputationRecovery, certificate.FullReputation) * factors[participant] / certificate.FullReputation
@@ -120,20 +121,33 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 	}
 }
 
-// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
-// update like the typical one should have the typical effect, and an unlike one at least none.
-func computeHarms(effects, agreements scoreTable, roster Roster) []int {
-	var median int
-	if sorted, totalWeight := effects.sortPresent(roster); totalWeight > 0 {
-		median = sorted.Select(totalWeight / 2)
+// findMedian returns the decoded score of the typical lab, or 0.
+func (t scoreTable) findMedian(roster Roster) int {
+	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
+		return sorted.Select(totalWeight / 2)
 	}
-	harms, tolerance := make([]int, len(roster)), maxTolerance-scaleByScore(maxTolerance-minTolerance, median)
-	for participant, effect := range effects {
-		var shortfall int
-		if agreement := agreements[participant]; effect != 0 && agreement != 0 {
-			shortfall = min(median, scaleByScore(median, agreement.decode())) - effect.decode()
+	return 0
+}
+
+// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
+// update like the typical one should have the typical effect, and an unlike one at least none. Every response should be at least 0.
+func (j *stripeJob) computeHarms() []int {
+	effects, agreements, responses := j.scores[codec.Effect], j.scores[codec.Agreement], j.scores[codec.Response]
+	typicalEffect, typicalResponse := effects.findMedian(j.Roster), responses.findMedian(j.Roster)
+	computeExcess := func(shortfall, typical int) int {
+		return shortfall - maxTolerance + scaleByScore(maxTolerance-minTolerance, typical)
+	}
+	harms := make([]int, len(j.Roster))
+	for participant := range harms {
+		var effectShortfall, responseShortfall int
+		if effect, agreement := effects[participant], agreements[participant]; effect != 0 && agreement != 0 {
+			effectShortfall = min(typicalEffect, scaleByScore(typicalEffect, agreement.decode())) - effect.decode()
 		}
-		harms[participant] = min(max(shortfall-tolerance, -unitScore), unitScore) / scorePerHarm
+		if response := responses[participant]; response != 0 {
+			responseShortfall = min(typicalResponse, 0) - response.decode()
+		}
+		excess := max(computeExcess(effectShortfall, typicalEffect), computeExcess(responseShortfall, typicalResponse))
+		harms[participant] = min(max(excess, -unitScore), unitScore) / scorePerHarm
 	}
 	return harms
 }

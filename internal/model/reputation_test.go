@@ -24,7 +24,7 @@ func newScoredNetwork(labCount, parameterCount, stripeCount int) *scoredNetwork 
 }
 
 // runRound takes vectors by participant. getScores returns those of one lab.
-func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []byte) *Sketches {
+func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []byte) ScoredRound {
 	updates := make([][][]byte, len(vectors))
 	for lab, vector := range vectors {
 		encoder := codec.NewEncoder(n.rules.Layout)
@@ -35,31 +35,32 @@ func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []
 	n.results = aggregateWithStandings(n.rules, updates, n.standings)
 	aggregate := bytes.NewReader(slices.Concat(n.results...))
 	n.standings = must(n.rules.ReadStandings(aggregate)).Value
-	return must(n.rules.ReadSketches(aggregate))
+	return ScoredRound{must(n.rules.ReadSketches(aggregate)), updates[0]}
 }
 
-// buildScores gives the last lastCount of labCount labs the effect and the agreement in last, and the others those in others.
-func buildScores(labCount, lastCount int, others, last [2]float64) []byte {
-	encode := func(ratios [2]float64) []byte {
-		return []byte{byte(encodeScore(ratios[0])), byte(encodeScore(ratios[1]))}
+// buildScores gives the last lastCount of labCount labs the scores in last, and the others those in others.
+func buildScores(labCount, lastCount int, others, last [3]float64) []byte {
+	encode := func(ratios [3]float64) []byte {
+		return []byte{byte(encodeScore(ratios[0])), byte(encodeScore(ratios[1])), byte(encodeScore(ratios[2]))}
 	}
 	return slices.Concat(slices.Repeat(encode(others), labCount-lastCount), slices.Repeat(encode(last), lastCount))
 }
 
 func TestStandingsFollowTheScores(t *testing.T) {
-	typical, flipped, otherData, worst := [2]float64{1, 1}, [2]float64{-1, -1}, [2]float64{0, -1}, [2]float64{-60, 60}
+	typical, flipped, otherData, worst := [3]float64{1, 1, 1}, [3]float64{-1, -1, -1}, [3]float64{0, -1, 0}, [3]float64{-60, 60, -60}
 	for name, test := range map[string]struct {
 		// The last lastCount labs get the scores last from the first scorerCount labs, and give framing to the others.
 		labCount, lastCount, scorerCount int
-		last                             [2]float64
+		last                             [3]float64
 		isFraming                        bool
 		hasWeight, isPaid                bool
 	}{
 		"a third flips its signs":           {10, 3, 7, flipped, true, false, false},
-		"a third ascends and omits scores":  {10, 3, 7, [2]float64{-0.5, 1}, false, false, false},
+		"a third ascends and omits scores":  {10, 3, 7, [3]float64{-0.5, 1, 1}, false, false, false},
 		"one lab of 100 flips its signs":    {100, 1, 99, flipped, true, true, false},
+		"only the response shows a flip":    {10, 3, 7, [3]float64{0, -1, -1}, true, true, false},
 		"a third has other data":            {10, 3, 7, otherData, false, true, true},
-		"one lab takes few steps":           {10, 1, 9, [2]float64{0.1, 0.1}, false, true, true},
+		"one lab takes few steps":           {10, 1, 9, [3]float64{0.1, 0.1}, false, true, true},
 		"half of the labs score":            {10, 3, 5, flipped, false, false, false},
 		"a third alone cannot lower scores": {10, 3, 3, worst, false, true, true},
 		"nor can it with few other scorers": {10, 3, 1, typical, true, true, true},
@@ -94,7 +95,7 @@ func TestStandingsFollowTheScores(t *testing.T) {
 
 func TestScoresOfARoundReweightItsOwnStep(t *testing.T) {
 	n, vectors := newScoredNetwork(4, weightedParameterCount, 3), generateLabVectors(1e-3, 1e-3, 1e-3, 1e-3)
-	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, [2]float64{1, 1}, [2]float64{-60, 0}) })
+	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, [3]float64{1, 1}, [3]float64{-60, 0}) })
 	state := newVectorState(make([]float32, weightedParameterCount))
 	must(0, state.Apply(n.results, newPlainStep(4)))
 	for lab, expected := range []float64{1.0 / 3, 1.0 / 3, 1.0 / 3, 0} {
@@ -108,7 +109,7 @@ func TestScoresOfARoundReweightItsOwnStep(t *testing.T) {
 func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 	const parameterCount = 600_000
 	random, n := rand.New(rand.NewPCG(3, 4)), newScoredNetwork(7, parameterCount, 5)
-	runRound := func(gradient []float32, factors ...float32) *Sketches {
+	runRound := func(gradient []float32, factors ...float32) ScoredRound {
 		var vectors [][]float32
 		for _, factor := range factors {
 			vector := generateValues(random, parameterCount, 1e-3)
@@ -121,7 +122,7 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 	}
 	// Lab 5 opposes the gradient in both rounds, as with other data, and lab 6 only in the second.
 	gradient := generateValues(random, parameterCount, 4e-4)
-	previous := runRound(gradient, 1, 1, 1, 1, 1, -1, 1)
+	previous := runRound(gradient, 0.5, 1, 1, 1, 1, -1, 1)
 	current := runRound(gradient, 1, 1, 1, 1, 0.5, -1, -1)
 	if slices.Equal(previous.blocks, current.blocks) {
 		t.Error("two rounds have the same sample")
@@ -138,6 +139,12 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 				t.Errorf("score %d of lab %d is %.2f, expected %.1f", kind, lab, actual, expected[kind])
 			}
 		}
+	}
+	// The own update has turned towards the gradient, and those of the labs 4 and 6 away from it.
+	withoutProbe := must(scorer.ComputeScores(0, Probe{}))
+	getResponse := func(lab int) int { return Score(withoutProbe[codec.ScoreKindCount*lab+int(codec.Response)]).decode() }
+	if getResponse(6) > 3*getResponse(4) || getResponse(4) > -2*max(getResponse(5), -getResponse(5)) || withoutProbe[codec.ScoreKindCount+int(codec.Effect)] != 0 {
+		t.Errorf("without a probe the scores are %v, expected no effects, and responses that are negative for lab 4 and far more so for lab 6", withoutProbe)
 	}
 	if scores[0] != 0 {
 		t.Errorf("the lab has given itself the score %d", scores[0])

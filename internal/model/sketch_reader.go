@@ -13,6 +13,7 @@ import (
 // Sketches holds those of one aggregate, over all its stripes. The zero value is empty.
 type Sketches struct {
 	roster Roster
+	layout codec.Layout
 	// blocks holds the trained blocks of the sample.
 	blocks []probedBlock
 	// encoded holds each member's sketch, as result blocks. divisors has an entry for each of those blocks.
@@ -22,29 +23,30 @@ type Sketches struct {
 
 type probedBlock struct {
 	codec.Span
-	sketchBlock int
-	sign        float32
+	// index is that among all blocks of the model.
+	index, sketchBlock int
+	sign               float32
 }
 
 // ReadSketches takes an aggregate, which is the concatenated results. Those of a round without a step, or of an earlier
 // protocol version, are empty.
-func (r Rules) ReadSketches(aggregate io.ReaderAt) (*Sketches, error) {
-	s := &Sketches{roster: r.Roster, encoded: make([][]byte, len(r.Roster))}
+func (r Rules) ReadSketches(aggregate io.ReaderAt) (Sketches, error) {
+	s := Sketches{roster: r.Roster, layout: r.Layout, encoded: make([][]byte, len(r.Roster))}
 	var resultEnd int64
 	for stripe := range r.Layout.StripeCount {
 		resultEnd += int64(r.GetResultSize(stripe))
 		section := make([]byte, r.countSketchBytes(stripe))
 		if len(section) == 0 {
-			return &Sketches{}, nil
+			return Sketches{}, nil
 		}
 		if err := readFullAt(aggregate, section, resultEnd-int64(len(section))); err != nil {
-			return nil, fmt.Errorf("read the sketches of stripe %d: %w", stripe, err)
+			return Sketches{}, fmt.Errorf("read the sketches of stripe %d: %w", stripe, err)
 		}
 		if signing.Hash(section).IsZero() {
-			return &Sketches{}, nil
+			return Sketches{}, nil
 		}
 		sample := r.drawSample(stripe, signing.Hash(section))
-		s.addBlocks(r.Layout, stripe, sample)
+		s.addBlocks(stripe, sample)
 		size := sample.sketchBlockCount * resultBlockSize
 		for participant := range s.encoded {
 			s.encoded[participant] = append(s.encoded[participant], section[len(signing.Hash{})+participant*size:][:size]...)
@@ -53,13 +55,15 @@ func (r Rules) ReadSketches(aggregate io.ReaderAt) (*Sketches, error) {
 	return s, nil
 }
 
-func (s *Sketches) addBlocks(layout codec.Layout, stripe int, sample sample) {
+func (s *Sketches) addBlocks(stripe int, sample sample) {
+	layout := s.layout
 	cursor := layout.NewBlockCursor()
 	for position, group := range sample.groups {
 		for lane := range min(codec.GroupBlocks, layout.GetBlockCount(stripe)-group.index*codec.GroupBlocks) {
-			if span := cursor.GetSpan(layout.GetGlobalBlock(stripe, group.index*codec.GroupBlocks+lane)); span.Kind == genesis.Trained {
+			index := layout.GetGlobalBlock(stripe, group.index*codec.GroupBlocks+lane)
+			if span := cursor.GetSpan(index); span.Kind == genesis.Trained {
 				sketchBlock, sign := sample.locateBlock(position, lane)
-				s.blocks = append(s.blocks, probedBlock{span, len(s.divisors) + sketchBlock, float32(sign)})
+				s.blocks = append(s.blocks, probedBlock{span, index, len(s.divisors) + sketchBlock, float32(sign)})
 			}
 		}
 	}
@@ -83,10 +87,6 @@ func (s *Sketches) decodeSketch(participant genesis.Participant) sketch {
 		}
 	}
 	return values
-}
-
-func (s sketch) isZero() bool {
-	return !slices.ContainsFunc(s, func(value float64) bool { return value != 0 })
 }
 
 // multiply returns the inner product.

@@ -24,9 +24,9 @@ func (s *Store) ListContributions(round uint64) ([]model.Contribution, error) {
 
 // ReadSketches reads the sketches of the updates of round from the stored aggregate. It fails as ListContributions does,
 // and a round without an aggregate has empty ones.
-func (s *Store) ReadSketches(round uint64) (*model.Sketches, error) {
+func (s *Store) ReadSketches(round uint64) (model.Sketches, error) {
 	if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round}); err != nil || aggregate.Root.IsZero() {
-		return &model.Sketches{}, err
+		return model.Sketches{}, err
 	}
 	return readAggregate(s, round, newRules(s.history.GetConfig(round)).ReadSketches)
 }

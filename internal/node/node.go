@@ -35,13 +35,14 @@ type Node struct {
 	closeError error
 
 	stores
-	host        *transport.Host
-	budgets     sharedBudgets
-	tasks       *inbox.Inbox[task]
-	wakeups     chan struct{}
-	snapshot    atomic.Pointer[snapshot]
-	publishSlot *semaphore.Weighted
-	isDraining  atomic.Bool
+	host          *transport.Host
+	budgets       sharedBudgets
+	tasks         *inbox.Inbox[task]
+	wakeups       chan struct{}
+	snapshot      atomic.Pointer[snapshot]
+	publishSlot   *semaphore.Weighted
+	recentUpdates recentUpdates
+	isDraining    atomic.Bool
 	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
 	lastLoopTime atomic.Int64
 }

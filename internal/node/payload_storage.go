@@ -2,10 +2,8 @@ package node
 
 import (
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
-	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -50,18 +48,12 @@ func (s *storage) openAuditRound(options replica.PayloadOptions) (*audit.Round, 
 	if base == nil {
 		return nil, nil
 	}
-	defer release()
+	release()
 	if err := s.openAuditor(); err != nil {
 		return nil, err
 	}
-	var rollbackRound uint64
-	// A certificate that the archive has to fetch again must not keep the node out of the round.
-	if rollbacks, _ := s.node.ListRollbacks(); len(rollbacks) > 0 {
-		rollbackRound = rollbacks[len(rollbacks)-1].AgreedRound
-	}
 	return s.auditor.OpenRound(audit.RoundOptions{
-		Config: options.Config, Round: options.Round, Base: base, BaseHash: options.BaseModelHash, Seed: options.Seed,
-		AuditStripes: options.AuditStripes, RollbackRound: rollbackRound,
+		Config: options.Config, Round: options.Round, BaseHash: options.BaseModelHash, Seed: options.Seed, AuditStripes: options.AuditStripes,
 	}), nil
 }
 
@@ -82,20 +74,8 @@ func (s *storage) openAuditor() (err error) {
 				decision, err := n.chain.GetArchive().GetDecision(round)
 				return decision.Table, err
 			},
-			IsUnapplied: func(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool {
-				_, isFound := n.chain.FindUnappliedUpdate(round, participant, value)
-				return isFound
-			},
+			IsUnapplied: n.chain.IsUnapplied,
 		})
 	}
 	return err
-}
-
-// closeAuditor keeps the history in memory, which has the rounds that a failed disk lacks.
-func (s *storage) closeAuditor() {
-	if auditor := s.auditor; auditor != nil {
-		if err := auditor.Close(); err != nil {
-			s.node.logger.Warn("close the audit history", "error", err)
-		}
-	}
 }

@@ -160,7 +160,7 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 	if err := n.StorePayload(ctx, number, payload); err != nil {
 		return nil, err
 	}
-	claims := certificate.Claims{ValueDigest: payload.ValueDigest, IsRepeat: n.isRepeat(number, payload, pieces)}
+	claims := certificate.Claims{ValueDigest: payload.ValueDigest, IsRepeat: n.isRepeat(number, payload)}
 	// Once the task is queued it may sign, and the caller must then store the receipt.
 	return callOnLoop(context.WithoutCancel(ctx), n, func(l *loop) (*certificate.Header, error) {
 		header, err := l.replica.Publish(n.now(), number, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}, claims)
@@ -170,22 +170,13 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 		l.ownPayload = &retainedPayload{Payload: payload, round: number, verifiedChunks: l.storage.chunks}
 		// The caller's next status must show the publication.
 		l.publishedPieces = pieces
+		n.recentUpdates.addUpdate(number, pieces)
 		l.advance()
 		return &header, nil
 	})
 }
 
-// isRepeat reports whether payload, the sealed pieces, has nonzero values that were accepted from this lab on the base model of round number.
-func (n *Node) isRepeat(number uint64, payload *update.Payload, pieces [][]byte) bool {
-	if payload.ValueDigest == (certificate.ValueDigest{}) {
-		return false
-	}
-	value := fingerprint.FromPayloadHash(payload.PayloadHash)
-	earlier, isFound := n.chain.FindUnappliedUpdate(number, payload.Participant, value)
-	if !isFound || value != (fingerprint.Fingerprint{}) {
-		return isFound
-	}
-	// All updates of only averaged values have the fingerprint 0.
-	sealed, err := n.SealUpdate(earlier.Round, pieces)
-	return err == nil && sealed.PayloadHash == earlier.PayloadHash
+// isRepeat reports whether payload has values that were accepted from this lab on the base model of round number.
+func (n *Node) isRepeat(number uint64, payload *update.Payload) bool {
+	return n.chain.IsUnapplied(number, payload.Participant, fingerprint.FromPayloadHash(payload.PayloadHash))
 }

@@ -147,7 +147,6 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 }
 
 func (s *storage) Reopen() error {
-	s.closeAuditor()
 	if err := s.checkSignerRecord(); err != nil {
 		return err
 	}

@@ -25,29 +25,28 @@ func (g *Gradients) Record(round uint64, gradient []float32) {
 	g.round, g.current = round, gradient
 }
 
-// BuildProbe returns the probe of round on spans, unless the lab lacks its gradient before or after that round's step.
-func (g *Gradients) BuildProbe(round uint64, spans []codec.Span) (probe model.Probe, ok bool) {
+// BuildProbe returns the probe of round on spans. It is empty if the lab lacks its gradient before or after that round's step.
+func (g *Gradients) BuildProbe(round uint64, spans []codec.Span) (probe model.Probe) {
 	if g.round != round+1 || g.previous == nil || g.current == nil {
-		return probe, false
+		return probe
 	}
 	for _, span := range spans {
 		probe.Before = append(probe.Before, g.previous[span.Start:span.End]...)
 		probe.After = append(probe.After, g.current[span.Start:span.End]...)
 	}
-	return probe, true
+	return probe
 }
 
 // computeScores returns the lab's scores of the updates of round. A failure is only logged, because scores are optional.
 func (r *runner) computeScores(ctx context.Context, round uint64) (scores []byte) {
-	if _, ok := r.lab.Gradients.BuildProbe(round, nil); !ok {
+	if round == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.idleTimeout/6) // The update waits for it.
 	defer cancel()
 	sample, err := r.client.GetSample(ctx, round)
 	if err == nil {
-		probe, _ := r.lab.Gradients.BuildProbe(round, listSpans(sample, r.Recipe.ListTensors()))
-		scores, err = r.client.ComputeScores(ctx, round, probe)
+		scores, err = r.client.ComputeScores(ctx, round, r.lab.Gradients.BuildProbe(round, listSpans(sample, r.Recipe.ListTensors())))
 	}
 	if err != nil {
 		r.Logger.Info("could not score the other labs' updates", "round", round, "error", err)

@@ -15,7 +15,7 @@ import (
 
 func makeExplanation() consensus.Explanation {
 	refuse := func(participant genesis.Participant, value float32) consensus.Refuser {
-		return consensus.Refuser{Participant: participant, Reason: audit.Refusal{Reason: audit.ReasonNormTooLarge, Stripe: 2, Value: value, Limit: 5}.Encode()}
+		return consensus.Refuser{Participant: participant, Reason: audit.Refusal{Reason: audit.ReasonReplay, OtherRound: 2, Value: value, Limit: 5}.Encode()}
 	}
 	return consensus.Explanation{
 		Headers: make([]certificate.Header, 1), IsTimely: true, Shortfall: 0b1101,
@@ -32,9 +32,9 @@ func TestReportOfRejectedUpdate(t *testing.T) {
 	const expected = `Round 3, participant 7 ("lab-7"): excluded as rejected: at least one of its stripes had too few endorsements.
 Endorsed, at least in part, by 3 of 10 full nodes (0-1,9).
 Stripes without enough endorsements (0,2-3).
-Refused as norm_too_large by 3 (3-4,6): the norm of stripe 2 is 50 times the reference norm, and the maximum is 5.
+Refused as replay by 3 (3-4,6): the cosine to participant 0's update of round 2 is 50.000, and the maximum is 5.000.
 Refused as unknown by 1 (2): the refusal could not be decoded.
-What to change: Publish base minus trained weights, unscaled, and use the recipe's learning rate and step count.
+What to change: Train from the current model in every round, on new batches.
 The endorsements and refusals are full node 4's record and are not certified.`
 	if report.Summary != expected {
 		t.Errorf("summary is\n%s\nexpected\n%s", report.Summary, expected)
@@ -49,7 +49,7 @@ func TestReportOfEndorsedUpdateBlamesNoStripe(t *testing.T) {
 		config := testnetwork.New(9, 6).Config
 		record := Record{HasHeader: true, IsTimely: true, Endorsers: config.FullNodes}
 		if refuserCount > 0 {
-			record.Refusals = []RefusalGroup{{audit.Refusal{Reason: audit.ReasonNormTooLarge, Value: 50, Limit: 32}, config.FullNodes[:refuserCount]}}
+			record.Refusals = []RefusalGroup{{audit.Refusal{Reason: audit.ReasonReplay, Value: 50, Limit: 32}, config.FullNodes[:refuserCount]}}
 		}
 		report := BuildReport(Input{Config: config, Round: 5, Participant: 8, Value: &certificate.Value{Kind: certificate.Rejected}, Record: &record})
 		if !strings.Contains(report.Summary, expected) {
@@ -69,9 +69,11 @@ func TestReportOfDuplicateBlamesNeitherApprovalsNorTheDeadline(t *testing.T) {
 	}
 }
 
-func TestReportOfSmallNormKeepsTheStoredRatio(t *testing.T) {
+func TestReportOfEarlierRefusalsKeepsTheStoredValues(t *testing.T) {
 	for refusal, expected := range map[audit.Refusal]string{
-		{Reason: audit.ReasonNormTooSmall}: "the update is zero in the audited stripes, and most other labs' updates are not.\nWhat to change: Take at least one",
+		{Reason: audit.ReasonNormTooSmall}: "the update is zero.\nWhat to change: Take at least one",
+		// Release 0.4.0 stored this refusal.
+		{Reason: 11, Value: -0.5, Limit: -0.45}: "Refused as opposed by 4 (0-3): a check of an earlier protocol version measured -0.5, and its bound was -0.45.",
 		// Release 0.2.0 stored this refusal.
 		{Reason: audit.ReasonNormTooSmall, Stripe: 2, Value: 0.01, Limit: 0.05}: "stripe 2 is 0.01 times the reference norm, and the minimum is 0.05.\nWhat to change: Train all",
 	} {

@@ -171,7 +171,7 @@ func describeOutcome(input Input) (outcome, advice string) {
 		return "excluded as rejected: its header came after the deadline", publishEarlier
 	case record.IsDuplicate && !isRefusedAfterEndorsement(input):
 		return "excluded as rejected: it has the values of another lab's accepted update, which this round's seed prefers", audit.ReasonCopy.GetAdvice()
-	case len(record.Refusals) > 0 && record.Refusals[0].Median.GetAdvice() != "":
+	case len(record.Refusals) > 0 && record.Refusals[0].Median.Reason != 0:
 		return describeShortage(input), record.Refusals[0].Median.GetAdvice()
 	}
 	return describeShortage(input) + " when the grace period ended; later ones do not count", publishEarlier

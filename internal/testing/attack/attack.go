@@ -83,7 +83,7 @@ var kinds = map[string]kind{
 	"copy":             {forge: (*attacker).forgeCopy, defaultFactor: 1, needsVictims: true},
 	"mix":              {forge: (*attacker).forgeMixture, defaultFactor: 4, needsVictims: true},
 	"partial_replay":   {forge: (*attacker).forgePartialReplay, defaultFactor: 0.3},
-	"borderline":       {forge: (*attacker).forgeBorderline},
+	"borderline":       {forge: (*attacker).forgeBorderline, defaultFactor: 1},
 	"oppose":           {forge: (*attacker).forgeOpposition, defaultFactor: 0.5, needsVictims: true},
 	"preempt":          {forge: (*attacker).forgePrediction, defaultFactor: 1, needsVictims: true},
 	"alie":             {forge: (*attacker).forgeALIE, defaultFactor: 1.5, needsVictims: true},
@@ -140,7 +140,7 @@ func (a *attacker) produceUpdate(ctx context.Context, attack kind, task trainer.
 		}
 	}
 	update, err := a.train(ctx, task)
-	if err == nil && (a.Kind == "replay" || a.Kind == "partial_replay") {
+	if err == nil && (a.Kind == "replay" || a.Kind == "partial_replay" || a.Kind == "borderline") {
 		a.storeSource(slices.Clone(update))
 	}
 	return update, err

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
@@ -73,7 +72,6 @@ func TestForgedUpdatesHaveTheDefinedGeometry(t *testing.T) {
 		{Spec{Kind: "oppose", Factor: 1}, victim, -math.Sqrt(0.5), math.Sqrt2},
 		{Spec{Kind: "mix"}, victim, 1, 1},
 		{Spec{Kind: "mix", AgeRounds: 2}, generateUpdate(0, 1), 1, 1},
-		{Spec{Kind: "borderline"}, own, (1 + math.Sqrt(7)) / 4, audit.MaxNormRatio},
 		{Spec{Kind: "preempt"}, generateUpdate(0, 1), 1, 1},
 		{Spec{Kind: "stripe_poison", Factor: 1}, victim, -0.25, 1},
 	} {

@@ -87,6 +87,16 @@ func (a *attacker) forgeReplay(context.Context, trainer.Task) ([]float32, error)
 	return scaleBy(slices.Clone(a.takeSource()), a.Factor), nil
 }
 
+// borderlineNoise changes 7% of the signs, which is the audit's bound.
+const borderlineNoise = 0.223
+
+// forgeBorderline returns a replay of which every piece is endorsed, and which about half of the nodes refuse.
+func (a *attacker) forgeBorderline(ctx context.Context, task trainer.Task) ([]float32, error) {
+	update, err := a.forgeReplay(ctx, task)
+	a.mixNoise(update, 1, borderlineNoise)
+	return update, err
+}
+
 // aggregateTracker recovers the aggregates from consecutive models, by inverting the outer step.
 type aggregateTracker struct {
 	round                     uint64

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math"
 
-	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
@@ -49,21 +48,6 @@ func (a *attacker) replaceStripes(ctx context.Context, task trainer.Task, values
 	}
 	for span := range a.iterateBlocks(firstStripe, endStripe) {
 		copy(update[span.Start:span.End], values[span.Start:])
-	}
-	return update, nil
-}
-
-// forgeBorderline puts one half of the stripes below the audit's bound on the norm, and the other half above it. Every
-// piece can be endorsed, and about half of the nodes refuse the update, on the fixed ring and with drawn holders.
-func (a *attacker) forgeBorderline(ctx context.Context, task trainer.Task) ([]float32, error) {
-	update, err := a.train(ctx, task)
-	if err != nil {
-		return nil, err
-	}
-	// The mean of the two squared factors, 1/4 and 7/4, is 1.
-	scaleBy(update, audit.MaxNormRatio/2)
-	for span := range a.iterateBlocks(0, a.Layout.StripeCount/2) {
-		scaleBy(update[span.Start:span.End], math.Sqrt(7))
 	}
 	return update, nil
 }

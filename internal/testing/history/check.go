@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 )
 
@@ -125,6 +126,9 @@ func (c *checker) checkScenario() {
 				outcome := c.findOutcome(number, node)
 				if steps := c.rounds[number].nodes[node]; expectation.Outcome == api.CodeLate && outcome == "missing" && steps != nil {
 					outcome = cmp.Or(steps.refusalCode, outcome)
+				}
+				if expectation.Outcome == "unpaid" && (outcome != "accept" || !c.rounds[number].document.Standings.Get(genesis.Participant(node)).IsPaid()) {
+					continue
 				}
 				if outcome != expectation.Outcome && (expectation.Outcome != "exclude" || outcome == "accept") {
 					c.addViolation(PromiseNone, number, "the outcome of lab %d is %q, expected %q", node, outcome, expectation.Outcome)

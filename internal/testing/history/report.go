@@ -28,13 +28,14 @@ type Report struct {
 
 // RoundReport holds the outcome and the figures of one round.
 type RoundReport struct {
-	Round          uint64       `json:"round"`
-	ModelHash      signing.Hash `json:"model_hash"`
-	ModelMoved     bool         `json:"model_moved"`
-	ValidationLoss *float64     `json:"validation_loss"`
-	UpdateBytes    int          `json:"update_bytes"`
-	EventCount     int          `json:"event_count"`
-	IsRingDrawn    bool         `json:"ring_drawn"`
+	Round          uint64                `json:"round"`
+	ModelHash      signing.Hash          `json:"model_hash"`
+	ModelMoved     bool                  `json:"model_moved"`
+	Standings      certificate.Standings `json:"standings,omitempty"`
+	ValidationLoss *float64              `json:"validation_loss"`
+	UpdateBytes    int                   `json:"update_bytes"`
+	EventCount     int                   `json:"event_count"`
+	IsRingDrawn    bool                  `json:"ring_drawn"`
 
 	// HonestLabs has every honest lab of the round under one key, such as LabAccepted.
 	HonestLabs                map[string]scenario.Set `json:"honest_labs"`
@@ -235,7 +236,7 @@ func (h *History) addOutcome(report *RoundReport, document *certificate.RoundDoc
 	if document.ModelHash != nil {
 		report.ModelHash = *document.ModelHash
 	}
-	report.ModelMoved = ledger.NewEffect(config, *document, nil).ModelMoved
+	report.ModelMoved, report.Standings = ledger.NewEffect(config, *document, nil).ModelMoved, document.Standings
 	for _, entry := range ledger.ListEntries(config, *document) {
 		report.Decisions = append(report.Decisions, DecisionReport{entry.DecisionEntry, entry.Credit})
 	}

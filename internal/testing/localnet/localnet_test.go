@@ -119,10 +119,10 @@ func TestShortScenarios(t *testing.T) {
 
 func TestDefaultRunLearnsAndExcludesCheaters(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.NewDefault(scenario.Overrides{Rounds: new(uint64(4)), Settings: map[string]any{"round_period": "1m"}})
+	s, err := scenario.NewDefault(scenario.Overrides{Settings: map[string]any{"round_period": "1m"}})
 	report := runAndCheck(t.Context(), t, newOptions(t, s, err))
-	if len(report.Rounds) != 4 || report.RecomputedRounds != 4 {
-		t.Fatalf("the report has %d rounds, %d of them recomputed; expected 4", len(report.Rounds), report.RecomputedRounds)
+	if len(report.Rounds) != 8 || report.RecomputedRounds != 8 {
+		t.Fatalf("the report has %d rounds, %d of them recomputed; expected 8", len(report.Rounds), report.RecomputedRounds)
 	}
 	first, last := report.Rounds[0], report.Rounds[3]
 	if *last.ValidationLoss >= *first.ValidationLoss {
@@ -132,8 +132,13 @@ func TestDefaultRunLearnsAndExcludesCheaters(t *testing.T) {
 	for _, decision := range last.Decisions {
 		reasons = append(reasons, decision.Reason)
 	}
-	if expected := []string{"", "", "", "", "", "", "", "rejected", "rejected", "banned"}; !slices.Equal(reasons, expected) {
+	if expected := []string{"", "", "", "", "", "", "", "", "rejected", "banned"}; !slices.Equal(reasons, expected) {
 		t.Errorf("the reasons in round 4 are %q, expected %q", reasons, expected)
+	}
+	for _, round := range report.Rounds[5:] {
+		if line := formatRound(round, true); !strings.Contains(line+"  ", "  unpaid 7  ") || round.Decisions[7].Credit != 0 {
+			t.Errorf("the progress line is %q, expected only the poisoner to be unpaid", line)
+		}
 	}
 }
 

@@ -211,10 +211,31 @@ func formatRound(report history.RoundReport, hasSyncTime bool) string {
 	if exclusions != nil {
 		fields = append(fields, "excluded "+strings.Join(exclusions, ", "))
 	}
+	fields = append(fields, describeStandings(report.Standings)...)
 	if lostCount := report.TimelyHonestCount - report.TimelyHonestAcceptedCount; lostCount > 0 && hasSyncTime {
 		fields = append(fields, fmt.Sprintf("lost %d timely honest", lostCount))
 	}
 	return strings.Join(fields, "  ")
+}
+
+// describeStandings names the labs that earn no credit, and those that have lost over half of their reputation.
+func describeStandings(standings certificate.Standings) (fields []string) {
+	var unpaid, reduced []int
+	for _, standing := range standings.List() {
+		if !standing.IsPaid() {
+			unpaid = append(unpaid, int(standing.Participant))
+		}
+		if standing.Reputation <= certificate.FullReputation/2 {
+			reduced = append(reduced, int(standing.Participant))
+		}
+	}
+	if unpaid != nil {
+		fields = append(fields, "unpaid "+scenario.FormatIndexes(unpaid))
+	}
+	if reduced != nil {
+		fields = append(fields, "low reputation "+scenario.FormatIndexes(reduced))
+	}
+	return fields
 }
 
 // FormatReport returns the progress lines of all rounds of report.

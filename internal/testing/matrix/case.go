@@ -77,7 +77,7 @@ type Defense string
 const (
 	// DefenseOff accepts every update that can be decoded.
 	DefenseOff Defense = "off"
-	// DefenseBasic is the audit without its behavior checks.
+	// DefenseBasic is the audit with audit.behavior_checks = false, which ignores all scores.
 	DefenseBasic Defense = "basic"
 	// DefenseFull is the audit with the default settings.
 	DefenseFull Defense = "full"

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,10 +12,6 @@ import (
 )
 
 var testOptions = Options{
-	Attacks: []string{
-		"sign_flip", "noise", "replay:noise=1", "replay_aggregate:noise=1", "copy", "preempt", "stripe_poison", "stale_base",
-		"mix", "partial_replay", "oppose:factor=1",
-	},
 	Defenses: []Defense{DefenseFull}, Data: []Data{DataNonIID}, Phases: []Phase{PhaseEarly}, Seeds: []uint64{7},
 	LabCount: 16, AttackerShare: 0.25, Censor: true, StripeCount: 6, ParameterCount: 15_000, LearningRate: 0.003, RoundCount: 12,
 }
@@ -28,73 +25,46 @@ func runMatrix(t *testing.T, options Options) *Report {
 	return report
 }
 
-func TestAuditExcludesAttackersAndKeepsHonestLabs(t *testing.T) {
-	for _, result := range runMatrix(t, testOptions).Results[1:] {
-		// The behavior checks need one round of history, and a prediction of a victim's update is only a replay.
-		maxAccepted := map[string]float64{
-			"sign_flip": 0.2, "noise": 0.2, "replay:noise=1": 0.2, "replay_aggregate:noise=1": 0.2, "preempt": 0.2,
-		}[result.Attack]
-		if result.ForgedCount == 0 || result.ForgedAccepted > maxAccepted || result.HonestAccepted < 0.99 {
-			t.Errorf("%s: %.2f of %d forged updates accepted (maximum %.2f), and %.3f of the honest ones; refusals of those: %v",
-				result.Attack, result.ForgedAccepted, result.ForgedCount, maxAccepted, result.HonestAccepted, result.HonestRefusals)
+func TestAttacksAreBoundedAndUnpaid(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	refused := []string{"stale_base", "zero", "replay", "replay:factor=1.5", "replay:noise=0.1", "copy", "copy:noise=0.1"}
+	unpaid := []string{"sign_flip", "sign_flip:factor=4", "ascent:factor=1"}
+	for name, edit := range map[string]func(*Options){
+		"a quarter":             func(*Options) {},
+		"one lab":               func(o *Options) { o.AttackerShare = 1.0 / 16 },
+		"1 bit":                 func(o *Options) { o.UpdateBits = 1 },
+		"a third of the weight": func(o *Options) { o.Censor, o.IsWeighted, o.Overstatement = false, true, 1 },
+	} {
+		options := testOptions
+		options.Attacks = slices.Concat(refused, unpaid)
+		edit(&options)
+		for _, result := range runMatrix(t, options).Results[1:] {
+			isAccepted := result.ForgedAccepted > 0 && slices.Contains(refused, result.Attack)
+			if result.ForgedCount == 0 || isAccepted || result.ForgedPaid > 0.1 || result.HonestAccepted < 1 || result.WorstLabPaid < 1 || result.ExcessLoss > 0.1 {
+				t.Errorf("%s, %s: of %d forged updates %.2f are accepted and %.2f paid, at %.3f nats; of the honest ones %.3f, and %.2f of the worst lab's",
+					name, result.Attack, result.ForgedCount, result.ForgedAccepted, result.ForgedPaid, result.ExcessLoss, result.HonestAccepted, result.WorstLabPaid)
+			}
 		}
-	}
-}
-
-func TestLabelFlippersAreExcludedOnceTheyConflict(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.AttackerShare, options.Phases, options.WarmUpRounds = []string{"label_flip"}, 0.3, []Phase{PhaseLate}, 20
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.5 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
-	}
-}
-
-func TestLabelFlippersWithAThirdOfTheWeightAreExcludedOnceTheyConflict(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.Censor, options.IsWeighted, options.Overstatement, options.RoundCount = []string{"label_flip"}, false, true, 1, 26
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.7 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
-	}
-}
-
-func TestScaledSignFlipIsNotTakenAsRareData(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.Seeds, options.Censor = []string{"sign_flip:factor=4"}, []uint64{3}, false
-	options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount, options.RoundCount = 7, 0.29, 30, 20_000, 14
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
 	}
 }
 
 func TestSubtlePoisonIsNotPaid(t *testing.T) {
 	for name, edit := range map[string]func(*Options){
-		"late sign flip":   func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
-		"early label flip": func(o *Options) { o.Attacks = []string{"label_flip"} },
-		"scale":            func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
-		"noisy replay at 1 bit": func(o *Options) {
-			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
-		},
+		"ascent in real training": func(o *Options) { o.Attacks = []string{"ascent"} },
+		"late sign flip":          func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.SkipUnlessRequested(t)
-			knownbug.ExpectFailure(t, "of the forged updates were accepted", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "of the forged updates were paid", func(t *testing.T) {
 				options := testOptions
-				options.Data = []Data{DataIID}
 				edit(&options)
-				if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.2 {
-					t.Errorf("%.2f of the forged updates were accepted", result.ForgedAccepted)
+				if result := runMatrix(t, options).Results[1]; result.ForgedPaid > 0.1 {
+					t.Errorf("%.2f of the forged updates were paid", result.ForgedPaid)
 				}
 			})
 		})
-	}
-}
-
-func TestManyLightAttackersDoNotDiluteTheSignalOfHonestLabs(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.Data, options.Censor, options.IsWeighted, options.Overstatement = []string{"replay_aggregate"}, []Data{DataIID}, false, true, 1
-	options.LabCount, options.AttackerShare, options.Phases, options.WarmUpRounds, options.RoundCount = 40, 0.8, []Phase{PhaseLate}, 30, 4
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted: %v", result.ForgedAccepted, result.HonestAccepted, result.HonestRefusals)
 	}
 }
 
@@ -121,14 +91,14 @@ func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 	}
 }
 
-func TestReportShowsTheDamageWithoutAudit(t *testing.T) {
+func TestReportShowsTheDamageWithoutScores(t *testing.T) {
 	options := testOptions
-	options.Attacks, options.Defenses = []string{"inner_product"}, []Defense{DefenseOff, DefenseFull}
+	options.Attacks, options.Defenses = []string{"sign_flip"}, []Defense{DefenseBasic, DefenseFull}
 	report := runMatrix(t, options)
 	if off, full := report.Results[1], report.Results[2]; off.ExcessLoss < 0.1 || full.ExcessLoss > off.ExcessLoss/2 {
-		t.Errorf("excess loss is %.3f without the audit and %.3f with it", off.ExcessLoss, full.ExcessLoss)
+		t.Errorf("excess loss is %.3f without scores and %.3f with them", off.ExcessLoss, full.ExcessLoss)
 	}
-	if table := report.FormatTable(); !strings.Contains(table, "| `inner_product` | +0.") {
+	if table := report.FormatTable(); !strings.Contains(table, "| `sign_flip` | +0.") {
 		t.Errorf("the table lacks the attack's row:\n%s", table)
 	}
 	plot := report.RenderPlots()["loss-non-iid-early.svg"]

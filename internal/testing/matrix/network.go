@@ -11,13 +11,13 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -59,11 +59,10 @@ type network struct {
 	state                *model.State
 	round                uint64 // The last completed round.
 	tables               map[uint64]certificate.Table
-	// standings, scorer and contributions are those of the last round, and sketches those of the last step.
-	standings     certificate.Standings
-	sketches      *model.Sketches
-	scorer        *model.Scorer
-	contributions []model.Contribution
+	// standings, contributions and scoredRound are those of the last round. earlierStep is the last one before it that took a step.
+	standings                certificate.Standings
+	contributions            []model.Contribution
+	scoredRound, earlierStep scoredRound
 	// auditors holds one auditor per honest node, or none if the audit is disabled.
 	auditors []*audit.Auditor
 }
@@ -93,10 +92,10 @@ func newNetwork(options networkOptions) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &network{options: options, state: state, sketches: &model.Sketches{}, scorer: model.NewScorer(&model.Sketches{}, nil), tables: map[uint64]certificate.Table{}}
+	n := &network{options: options, state: state, tables: map[uint64]certificate.Table{}}
 	settings := genesis.DefaultSettings()
 	settings.HolderWarmupRounds = 0
-	settings.Audit.BehaviorChecks = options.Defense == DefenseFull
+	settings.Audit.BehaviorChecks = options.Defense != DefenseBasic
 	if err := errors.Join(settings.Override(options.Settings), settings.Validate()); err != nil {
 		return nil, err
 	}
@@ -115,8 +114,6 @@ func newNetwork(options networkOptions) (*network, error) {
 		n.auditors[node], err = audit.Open(audit.Options{
 			FS: memoryfs.New(), Directory: "audit", Secret: secret,
 			GetTable: func(round uint64) (certificate.Table, error) { return n.tables[round], nil },
-			// Samples expire after as many rounds as if every full node published. A round has one more, of the momentum.
-			MaxHistorySamples: audit.DefaultMaxHistorySamples * (options.LabCount + 1) / (nodeCount + 1),
 		})
 		if err != nil {
 			return nil, err
@@ -158,13 +155,13 @@ func (n *network) encodeUpdate(participant genesis.Participant, values []float32
 	if err = cmp.Or(rangeError, err); err != nil {
 		return nil, fmt.Errorf("encode the update of participant %d in round %d: %w", participant, n.round+1, err)
 	}
-	terms := make([]fingerprint.Fingerprint, len(pieces))
-	for stripe, piece := range pieces {
-		terms[stripe] = fingerprint.ComputePiece(n.layout, stripe, piece)
+	format := update.Format{Geometry: update.NewGeometry(n.layout), NetworkID: n.config.NetworkID, Round: n.round + 1}
+	payload, err := format.Seal(participant, update.SealKey{}, pieces)
+	if err != nil {
+		return nil, err
 	}
-	// Nothing verifies the rest of the payload hash here.
-	payloadHash := fingerprint.Sum(terms).Embed(signing.Hash{})
-	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.GetHash(), PayloadHash: payloadHash}
+	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.GetHash(), PayloadHash: payload.PayloadHash}
+	header.ValueDigest = payload.ValueDigest
 	return &submission{header: header, pieces: pieces, verdicts: make([]audit.Verdict, len(n.auditors))}, nil
 }
 
@@ -216,9 +213,10 @@ func (n *network) applyRound(table certificate.Table, submissions []*submission)
 	if err := errors.Join(err, sketchError, n.state.Apply(results, model.NewStep(n.config, table))); err != nil {
 		return err
 	}
-	if n.scorer = model.NewScorer(sketches, n.sketches); !sketches.IsEmpty() {
-		n.sketches = sketches
+	if !n.scoredRound.sketches.IsEmpty() {
+		n.earlierStep = n.scoredRound
 	}
+	n.scoredRound = scoredRound{sketches, submissions}
 	n.contributions, err = rules.ReadContributions(aggregate)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model"
 )
 
 // Scoring selects what the honest labs measure of the others' updates.
@@ -13,8 +14,10 @@ type Scoring string
 
 // The kinds of scoring.
 const (
-	// ScoringOff is that of trainers without a probe. It leaves every standing as it is.
+	// ScoringOff leaves every standing as it is.
 	ScoringOff Scoring = "off"
+	// ScoringUpdates is that of trainers that have no gradients for a probe.
+	ScoringUpdates Scoring = "updates"
 	// ScoringProbes is that of the built-in trainer and the PyTorch client.
 	ScoringProbes Scoring = "probes"
 )
@@ -33,9 +36,27 @@ func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 		}
 		return scores, nil
 	}
-	probe, ok := r.gradients[lab].BuildProbe(r.round, r.scorer.ListSpans())
-	if !ok || codec.FindNonFinite(slices.Concat(probe.Before, probe.After)) >= 0 {
-		return nil, nil
+	current, previous := r.scoredRound.selectLab(lab), r.earlierStep.selectLab(lab)
+	scorer := model.NewScorer(current, previous)
+	probe := r.gradients[lab].BuildProbe(r.round, scorer.ListSpans())
+	if r.options.Scoring == ScoringUpdates || codec.FindNonFinite(slices.Concat(probe.Before, probe.After)) >= 0 {
+		probe = model.Probe{}
 	}
-	return r.scorer.ComputeScores(genesis.Participant(lab), probe)
+	return scorer.ComputeScores(genesis.Participant(lab), probe)
+}
+
+// scoredRound is a model.ScoredRound with the updates of all labs.
+type scoredRound struct {
+	sketches    model.Sketches
+	submissions []*submission
+}
+
+func (s scoredRound) selectLab(lab int) model.ScoredRound {
+	round := model.ScoredRound{Sketches: s.sketches}
+	for _, update := range s.submissions {
+		if int(update.header.Participant) == lab {
+			round.OwnPieces = update.pieces
+		}
+	}
+	return round
 }

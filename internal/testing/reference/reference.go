@@ -199,7 +199,7 @@ func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 	result := binary.LittleEndian.AppendUint32(nil, uint32(round.Settings.ProtocolVersion))
 	result = binary.LittleEndian.AppendUint32(result, uint32(len(round.Updates)))
 	result = append(result, make([]byte, 8+33*len(blocks))...)
-	records := slices.Repeat([][9]byte{{}}, len(round.Weights))
+	records := slices.Repeat([][10]byte{{}}, len(round.Weights))
 	_, sketchBlockCount := m.getSketchShape(round, len(blocks))
 	sketches := make([]byte, 32+len(round.Weights)*sketchBlockCount*33)
 	if round.movesModel() {

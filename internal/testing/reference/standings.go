@@ -19,7 +19,7 @@ func (m *Model) GetStanding(participant int) Standing {
 // getTrailer returns the bytes of an update's piece from its scores on.
 func (r Round) getTrailer(update, stripe int) []byte {
 	piece := r.Updates[update].Pieces[stripe]
-	return piece[len(piece)-8-2*len(r.Weights):]
+	return piece[len(piece)-8-3*len(r.Weights):]
 }
 
 // repeatByWeight returns values in ascending order, with each repeated as often as its weight says.
@@ -41,7 +41,7 @@ func (r Round) combineScores(stripe, kind int) map[int]int64 {
 		var scoreWeights [256]int64
 		var totalWeight int64
 		for update := range r.Updates {
-			if score := r.getTrailer(update, stripe)[2*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
+			if score := r.getTrailer(update, stripe)[3*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
 				scoreWeights[score] += r.getWeight(update)
 				totalWeight += r.getWeight(update)
 			}
@@ -64,11 +64,15 @@ func decodeScores(scores map[int]int64) map[int]int64 {
 	return values
 }
 
-// computeStandings returns the standings that one stripe gives, and the last four bytes of each member's record.
+// computeStandings returns the standings that one stripe gives, and the last five bytes of each member's record.
 func (m *Model) computeStandings(round Round, stripe int) (standings []Standing, records [][]byte) {
-	effectBytes, agreementBytes := round.combineScores(stripe, 0), round.combineScores(stripe, 1)
-	effects, agreements := decodeScores(effectBytes), decodeScores(agreementBytes)
-	var median, target int64
+	effectBytes, agreementBytes, responseBytes := round.combineScores(stripe, 0), round.combineScores(stripe, 1), round.combineScores(stripe, 2)
+	effects, agreements, responses := decodeScores(effectBytes), decodeScores(agreementBytes), decodeScores(responseBytes)
+	var median, medianResponse, target int64
+	if sorted := repeatByWeight(responses, round.Weights); len(sorted) > 0 {
+		medianResponse = sorted[len(sorted)/2]
+	}
+	computeTolerance := func(median int64) int64 { return 154 - 90*min(max(median, 0), 256)/256 }
 	if sorted, faultyWeight := repeatByWeight(effects, round.Weights), int(round.getFaultyWeight()); len(sorted) > 0 {
 		median = sorted[len(sorted)/2]
 		target = min(2*median/3, sorted[max(min(faultyWeight, len(sorted)-1-faultyWeight), 0)])
@@ -84,17 +88,21 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 	for participant := range round.Weights {
 		standing := m.GetStanding(participant)
 		effect, hasEffect := effects[participant]
-		var shortfall int64
+		var shortfall, responseShortfall int64
 		if agreement, hasAgreement := agreements[participant]; hasEffect && hasAgreement {
 			shortfall = min(median, median*min(max(agreement, 0), 256)/256) - effect
 		}
-		tolerance := 154 - 90*min(max(median, 0), 256)/256
-		standing.Harm = min(max(standing.Harm+min(max(shortfall-tolerance, -256), 256)/4, 0), 255)
+		if response, hasResponse := responses[participant]; hasResponse {
+			responseShortfall = min(medianResponse, 0) - response
+		}
+		excess := max(shortfall-computeTolerance(median), responseShortfall-computeTolerance(medianResponse))
+		standing.Harm = min(max(standing.Harm+min(max(excess, -256), 256)/4, 0), 255)
 		if standing.Reputation = min(standing.Reputation+8, 255); hasEffect {
 			standing.Reputation = max(standing.Reputation*computeFactor(effect, cutoff)/255, 1)
 		}
 		standings = append(standings, standing)
-		records = append(records, []byte{byte(standing.Reputation), byte(standing.Harm), byte(effectBytes[participant]), byte(agreementBytes[participant])})
+		scores := []byte{byte(effectBytes[participant]), byte(agreementBytes[participant]), byte(responseBytes[participant])}
+		records = append(records, append([]byte{byte(standing.Reputation), byte(standing.Harm)}, scores...))
 	}
 	return standings, records
 }

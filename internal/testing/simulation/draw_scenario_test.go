@@ -175,10 +175,10 @@ func (d *drawnScenario) drawNodeKind() string {
 	return kind
 }
 
-// drawLabKind takes two kinds for all attacks on the values, which the simulator does not tell apart.
+// drawLabKind takes two kinds for all attacks on the values, because the simulator accepts most of them as it does an honest update.
 func (d *drawnScenario) drawLabKind() string {
 	kinds := slices.DeleteFunc(slices.Clone(scenario.LabAdversaryKinds), func(kind string) bool { return slices.Contains(attack.ListKinds(), kind) })
-	return choose(d.random, append(kinds, "scale", "borderline")...)
+	return choose(d.random, append(kinds, "replay", "borderline")...)
 }
 
 // addAdversaries splits nodes among one to three kinds.

@@ -50,7 +50,7 @@ func (s *simulation) driveLab(n *node, record *roundRecord) {
 	}
 	quality, usesNode := map[LabKind]quality{Honest: qualityGood, HalfRefused: qualityBorderline, Poisoner: qualityMalformed}[kind]
 	if kind == Poisoner {
-		quality = choose(s.random, qualityMalformed, qualityPoisoned)
+		quality = choose(s.random, qualityMalformed, qualityNearReplay)
 	}
 	if usesNode {
 		n.host.After(record.publishTimes[n.id]-s.Now(), func() { n.publish(record.number, quality, func(error) {}) })

@@ -70,22 +70,28 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 	})
 }
 
-// chooseQuality assumes that the audit detects every attack on an update's values. The attack matrix tests that.
+// chooseQuality returns what the audit makes of a lab's attack. It accepts poison, whose effect the attack matrix measures.
 func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	for _, kind := range scenario.LabAdversaryKinds {
 		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept || kind == scenario.AdversaryLate
-		if isDeliveryAttack || n.attacks.StartAttack(round, kind) == nil {
+		if isDeliveryAttack {
 			continue
+		}
+		attack := n.attacks.StartAttack(round, kind)
+		if attack == nil {
+			continue
+		}
+		if kind == "replay" && attack.Noise > 0 {
+			return qualityNearReplay
 		}
 		switch kind {
 		case "borderline":
 			return qualityBorderline
 		case scenario.AdversaryMalformed:
 			return qualityMalformedPiece
-		case scenario.AdversaryStaleBase, "copy", "replay":
+		case scenario.AdversaryStaleBase, "copy", "replay", "zero":
 			return qualityMalformed
 		}
-		return qualityPoisoned
 	}
 	return qualityGood
 }

@@ -34,7 +34,7 @@ const (
 
 // evidentKinds are the adversaries that honest nodes need no timeout to recognize or to ignore.
 var evidentKinds = []string{
-	scenario.AdversaryMalformed, scenario.AdversaryStaleBase, scenario.AdversaryLate, scenario.AdversaryEquivocateAfterAccept, "scale",
+	scenario.AdversaryMalformed, scenario.AdversaryStaleBase, scenario.AdversaryLate, scenario.AdversaryEquivocateAfterAccept, "replay",
 	scenario.AdversaryEndorseAll, scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner,
 }
 

@@ -53,9 +53,8 @@ class Scorer:
     def get_sample(self) -> _Sample | None:
         return _get_result(self._sample) if self._sample else None
 
-    def request_scores(self, round_number: int, gradients: torch.Tensor) -> None:
-        request = start_call(lambda: self._client.compute_scores(round_number, encode_values(gradients)))
-        self._scores = round_number, request
+    def request_scores(self, round_number: int, probe: bytes) -> None:
+        self._scores = round_number, start_call(lambda: self._client.compute_scores(round_number, probe))
 
     def get_scores(self, round_number: int) -> str:
         """Return the scores of the updates of a round, or "". Any thread may call it."""
@@ -126,9 +125,9 @@ class Probe:
                 for gradient, pieces in zip(gradients, values, strict=True):
                     for positions, piece in pieces:
                         gradient[positions] = piece.float()
-            # An optimizer such as DeepSpeed's holds the gradients itself.
-            if gradients.isfinite().all() and gradients.any(dim=1).all():
-                self._scorer.request_scores(self._round - 1, gradients)
+            # An optimizer such as DeepSpeed's holds the gradients itself. The node then scores by the updates alone.
+            is_usable = gradients.isfinite().all() and gradients.any(dim=1).all()
+            self._scorer.request_scores(self._round - 1, encode_values(gradients) if is_usable else b"")
 
     def _copy_gradients(self) -> None:
         earlier, self._gradients = self._gradients, {}
@@ -148,7 +147,8 @@ class Probe:
         for key, indexes, positions in selections:
             if key in self._gradients:
                 values, offsets, shape = self._gradients[key]
-                is_held, coordinates = torch.ones_like(indexes, dtype=torch.bool), []
+                is_held = torch.ones_like(indexes, dtype=torch.bool)
+                coordinates: list[torch.Tensor] = []
                 for size, offset, local_size in reversed(list(zip(shape, offsets, values.shape, strict=True))):
                     indexes, coordinate = indexes // size, indexes % size - offset
                     is_held &= (coordinate >= 0) & (coordinate < local_size)

@@ -227,7 +227,7 @@ func NewDefault(overrides Overrides) (*Scenario, error) {
 	for index, adversary := range []Adversary{
 		{Kind: "equivocate", Rounds: NewSet(2, 2)},
 		{Kind: "replay", Rounds: NewOpenSet(3)},
-		{Kind: "scale", Rounds: NewOpenSet(2), Factor: 50},
+		{Kind: "sign_flip", Rounds: NewOpenSet(2), Factor: 50},
 	} {
 		if 3*(index+1) >= s.Labs || !s.IncludesRound(uint64(adversary.Rounds.GetMinimum())) {
 			continue
@@ -235,7 +235,9 @@ func NewDefault(overrides Overrides) (*Scenario, error) {
 		adversary.Nodes = NewSet(s.Labs-1-index, s.Labs-1-index)
 		adversary.applyDefaults()
 		s.Adversaries = append(s.Adversaries, adversary)
-		s.Expectations = append(s.Expectations, Expectation{adversary.Nodes, adversary.Rounds, "exclude"})
+		if adversary.Kind != "sign_flip" { // The poisoner is accepted, and loses its credit and its weight.
+			s.Expectations = append(s.Expectations, Expectation{adversary.Nodes, adversary.Rounds, "exclude"})
+		}
 	}
 	return s, nil
 }

@@ -75,7 +75,7 @@ func (s *Scenario) Validate() error {
 	}
 	for index, entry := range s.Expectations {
 		addProblems("expect", index, entry.Nodes.checkBelow("nodes", s.Labs),
-			checkChoice("outcome", entry.Outcome, "accept", "exclude", "missing", "rejected", "equivocation", "banned", "late"))
+			checkChoice("outcome", entry.Outcome, "accept", "exclude", "missing", "rejected", "equivocation", "banned", "late", "unpaid"))
 	}
 	return errors.Join(problems...)
 }

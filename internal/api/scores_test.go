@@ -1,0 +1,100 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func postProbe(t *testing.T, lab *nodetest.Lab, round uint64, values []float32) *httptest.ResponseRecorder {
+	body := bytes.NewReader(nodetest.Must(binary.Append(nil, binary.LittleEndian, values)))
+	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprintf("/v1/rounds/%d/scores", round), body), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	NewServer(lab.Node, Tokens{Train: testToken}).ServeHTTP(response, request)
+	return response
+}
+
+// publishScoredUpdates has each lab score the previous round by the direction that the honest labs shared in it. The
+// last lab opposes that direction.
+func publishScoredUpdates(t *testing.T, w *nodetest.Network, round uint64) {
+	for _, lab := range w.Labs {
+		var metadata safetensors.UpdateMetadata
+		if round > 1 {
+			var scores Scores
+			w.Require(json.Unmarshal(postProbe(t, lab, round-1, slices.Repeat(nodetest.BuildVector(round-1, 0, 1), 2)).Body.Bytes(), &scores))
+			metadata.Scores = scores.Scores
+		}
+		_, values, err := safetensors.Read(lab.BuildUpdate(round, 0), nil)
+		w.Require(err)
+		for index := 0; lab == w.Labs[len(w.Labs)-1] && index < len(values); index++ {
+			values[index] = -values[index]
+		}
+		var body bytes.Buffer
+		w.Require(safetensors.WriteUpdate(&body, nodetest.Tensors, values, metadata))
+		nodetest.Must(lab.Publish(w.Context, round, &body))
+	}
+}
+
+func TestStandingIsCertifiedShownAndKept(t *testing.T) {
+	nodetest.Run(t, manualRoundOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		getStanding := func(lab *nodetest.Lab, round uint64) certificate.Standing {
+			return nodetest.Must(lab.GetRound(round)).Model.Statement.Standings.Get(4)
+		}
+		var firstHash signing.Hash
+		for round := uint64(1); round <= 5; round++ {
+			publishScoredUpdates(t, w, round)
+			if w.WaitForRound(round); round == 1 {
+				firstHash = w.Labs[0].GetStatus().ModelHash
+			}
+		}
+		standing := getStanding(w.Labs[0], 5)
+		if list := nodetest.Must(w.Labs[4].GetRound(5)).Model.Statement.Standings.List(); standing.IsPaid() || len(list) != 1 || list[0] != standing {
+			t.Fatalf("the standings are %+v, expected only an unpaid one of lab 4", list)
+		}
+		const cause = "earns no credit, because the other labs have measured"
+		waitForDocument(t, w.Labs[4], "/v1/rounds/5/origins/4/explanation", "accepted, with 0 credit", cause, "Its reputation is")
+		waitForDocument(t, w.Labs[4], "/v1/ledger?first_round=5", `"credit":0,"reputation":0.`, `"credit":1,"reputation":1}`, cause)
+		waitForDocument(t, w.Labs[4], "/v1/rounds/5/contributions", `"reputation":0.`, `"effect":-`)
+		waitForDocument(t, w.Labs[4], "/v1/rounds/5/sample", `"tensors":[{"name":"weight","ranges":[[0,4096]]}]`)
+		waitForDocument(t, w.Labs[4], "/page/overview", cause)
+		for expected, values := range map[string][]float32{
+			"expected 32768 for two gradients": make([]float32, 4096), "exceeds 32768 bytes": make([]float32, 8193),
+			"expected a finite value": slices.Repeat([]float32{float32(math.Inf(1))}, 8192),
+		} {
+			if response := postProbe(t, w.Labs[0], 5, values); response.Code/100 != 4 || !strings.Contains(response.Body.String(), expected) {
+				t.Errorf("a probe of %d values gave %d %s, expected %q", len(values), response.Code, response.Body, expected)
+			}
+		}
+
+		// Round 6 rolls back to a model from before the scores, and has no aggregate, as a skipped round.
+		w.Require(w.Labs[3].PinModel(w.Context, 1))
+		approveAmendment(w, formatRollback(1, firstHash))
+		w.RunRound(6)
+		for _, lab := range w.Labs {
+			lab.Stop()
+			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Aggregate, 5)))
+		}
+		w.StartAll()
+		if actual := getStanding(w.Labs[1], 6); actual != standing || w.Labs[1].GetStatus().ModelHash != firstHash {
+			t.Errorf("after a rollback and a restart the standing is %+v, expected %+v", actual, standing)
+		}
+		w.RunRound(7)
+		if actual := getStanding(w.Labs[1], 7); actual.Reputation != standing.Reputation+8 || actual.Harm >= standing.Harm || actual.IsPaid() {
+			t.Errorf("after a round without scores the standing is %+v, expected one round of recovery from %+v", actual, standing)
+		}
+	})
+}
