@@ -42,6 +42,7 @@ other labs die in each round. Against persistent cheaters the two are equal from
 | A drip that is accepted | | Over a quarter of the grace period starts a backoff at once, which an accept does not end. The lab could otherwise hold every other round |
 | The default at a long period | A fortieth of the period without a bound. At 10 minutes, three frozen labs held the decision for 15.3 s instead of 5.9 s, and on slow links the model took 63.4 s, which broke promise 4 | At most 10 s. The 60 s of that promise do not grow with the period, and neither does a segment |
 | When most labs count as idle in an early round | After `straggler_timeout`. If half of the labs had lost their keys, the audit of the others waited for them, so all were idle and the round waited for its deadline | After the 15 s at which they would stall |
+| When the extension for saturated CPUs ends | Once most updates are resolved. An update whose key came 15 s late was then cut while its approvals were arriving (CPUs at 1/1000 of the normal speed, seed 2) | Once most full nodes give no new verdict |
 
 Two later seeds found gaps. A third of the labs dripped, which kept the audit from approving any update, so a hold that counted only while most were resolved never did.
 And nodes that restarted after another had cut waited 15 s for an update that a quorum had refused.

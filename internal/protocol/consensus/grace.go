@@ -109,6 +109,7 @@ func (g *gracePeriod) getMaxEnd() time.Duration {
 
 // extendGraceOnOverload leaves an overloaded node two more steps whenever most creators have given new verdicts while most
 // updates are unresolved. A cut would then empty the round. Faulty nodes are too few to meet the first condition.
+// Once the regular grace period is over, the first condition suffices, so that the last updates to arrive are not lost.
 func (r *Round) extendGraceOnOverload() {
 	g := r.grace
 	if r.schedule.hasCut || !timing.IsOverloaded(r.GetLag()) {
@@ -120,7 +121,8 @@ func (r *Round) extendGraceOnOverload() {
 			activeCount++
 		}
 	}
-	if 2*activeCount > len(r.followed) && r.areMostUpdatesUnresolved(r.schedule.timely) {
+	isExtended := r.now > g.schedule.graceStart+r.timing.Grace()
+	if 2*activeCount > len(r.followed) && (isExtended || r.areMostUpdatesUnresolved(r.schedule.timely)) {
 		g.minEnd, g.extendedAt = min(r.now+2*r.timing.MinGraceStep(), g.getMaxEnd()), r.now
 	}
 }
