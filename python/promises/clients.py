@@ -110,6 +110,7 @@ async def run_trainer(network: Network, node: Node, workload: Workload) -> None:
             await asyncio.sleep(0.1)
             continue
         style, name = workload.choose_style(node, number), f"{workload.seed}/{node.index}/{number}"
+        network.record_event("plan", node=node.index, round=number, style=style)
         await wait_to_publish(network, node, status, style, generator)
         if node.index in network.replayed_updates:
             style, name = "replay", network.replayed_updates[node.index]

@@ -44,7 +44,8 @@ def find_excuse(record: Record, node: int, number: int) -> str | None:
         ]
         has_failed |= any(queued["start"] <= loss["end"] <= decision_time for loss in losses)
         return "outage after a timely 202" if has_failed else None
-    if attempts and attempts[0]["style"] == "straggler":
+    plans = [event for event in record.by_kind["plan"] if (event["node"], event["round"]) == (node, number)]
+    if any(event["style"] == "straggler" for event in plans + attempts[:1]):
         return "published after the advice on purpose"
     opening_time = record.finalized[None].get_time(number - 1)
     start = max(opening_time, deadline - record.get_period(number) / 2) - 1
