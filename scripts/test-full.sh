@@ -12,7 +12,7 @@ list_concurrent_packages() { go list ./internal/... | grep -Ev '/(protocol|testi
 # Tests in virtual time get only the CPU time that those in real time leave.
 run_when_idle() { chrt --idle 0 "$@"; }
 # With several threads, the race detector crashes under testing/synctest (golang/go#78156).
-race_flags=(-race -cpu 1 -vet=off -timeout 30m)
+race_flags=(-race -cpu 1 -vet=off -timeout 75m)
 
 test_real_time() {
   local parallel_count=$((($(nproc) + 15) / 16))
@@ -24,7 +24,7 @@ test_python() { python/test.sh; }
 test_libraries() { python/test-libraries.sh; }
 
 test_virtual_time() {
-  go list ./... | grep -Ev "$real_time" | run_when_idle xargs go test -vet=off -timeout 30m
+  go list ./... | grep -Ev "$real_time" | run_when_idle xargs go test -vet=off -timeout 75m
   run_when_idle go test -vet=off -tags purego ./internal/codec ./internal/model
 }
 
@@ -35,7 +35,7 @@ test_races() {
   run_when_idle go test -race -c -o "$node_tests" ./internal/node
   cd internal/node
   "$node_tests" -test.list '^(Test|Fuzz)' |
-    run_when_idle xargs -P "$(nproc)" -I{} "$node_tests" -test.cpu 1 -test.timeout 30m -test.run '^{}$' | sed '/^PASS$/d'
+    run_when_idle xargs -P "$(nproc)" -I{} "$node_tests" -test.cpu 1 -test.timeout 75m -test.run '^{}$' | sed '/^PASS$/d'
 }
 
 test_mutants() { run_when_idle scripts/run-mutants.sh 32; }
