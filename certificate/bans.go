@@ -34,15 +34,15 @@ func (b Bans) CountsEvidence(evidence Evidence, round uint64) bool {
 }
 
 const (
-	// firstBanRounds is short, because an honest lab can sign twice by accident.
-	firstBanRounds  = 4
+	// firstBanCycles is short, because an honest lab can sign twice by accident. A cycle is one round per fragment.
+	firstBanCycles  = 4
 	banGrowthFactor = 8
 )
 
 // Escalate returns the ban that follows b for an equivocation in round. An offence
 // more than maxBanRounds after the end of b counts as a first one.
-func (b Ban) Escalate(round, maxBanRounds uint64) Ban {
-	banRounds := uint64(firstBanRounds)
+func (b Ban) Escalate(round, maxBanRounds uint64, fragmentCount int) Ban {
+	banRounds := firstBanCycles * uint64(fragmentCount)
 	if round <= b.LastRound+maxBanRounds {
 		banRounds = max(banRounds, banGrowthFactor*(b.LastRound-b.PunishedRound))
 	}
@@ -59,7 +59,7 @@ func (c RoundContext) computeNextBans(table Table, nextConfig *genesis.Config) B
 		case !settings.Has(genesis.RuleEscalatingBans):
 			next[participant] = Ban{PunishedRound: c.Round, LastRound: c.Round + settings.BanRounds}
 		default:
-			next[participant] = next[participant].Escalate(c.Round, settings.BanRounds)
+			next[participant] = next[participant].Escalate(c.Round, settings.BanRounds, settings.GetFragmentCount())
 		}
 	}
 	if nextConfig.FirstRound == c.Round+1 {

@@ -74,6 +74,8 @@ type RoundDocument struct {
 	DecisionStatement
 	ModelHash     *signing.Hash `json:"model_hash"`
 	AggregateRoot *signing.Hash `json:"aggregate_root"`
+	// FragmentHashes give ModelHash. A model of one fragment has none.
+	FragmentHashes genesis.FragmentHashes `json:"fragment_hashes,omitempty"`
 	// Standings are certified with the model.
 	Standings Standings `json:"standings,omitempty"`
 	// Decisions has one entry per member that is not removed, in ascending order.
@@ -98,7 +100,7 @@ func NewRoundDocument(config *genesis.Config, transitions []Transition, decision
 	}
 	if model != nil {
 		document.ModelHash, document.AggregateRoot, document.ModelCertificate = &model.Statement.ModelHash, &model.Statement.AggregateRoot, &model.Certificate
-		document.Standings = model.Statement.Standings
+		document.FragmentHashes, document.Standings = model.Statement.FragmentHashes, model.Statement.Standings
 	}
 	return document
 }
@@ -116,14 +118,14 @@ func (d RoundDocument) Verify(genesisConfig *genesis.Config) error {
 	if err := (Decision{Statement: d.DecisionStatement, Table: table, Amendment: d.Amendment, Certificate: d.Certificate}).Verify(config); err != nil {
 		return err
 	}
-	if d.ModelHash == nil && d.AggregateRoot == nil && d.Standings == "" && (d.ModelCertificate == nil || len(d.ModelCertificate.Signatures) == 0) {
+	if d.ModelHash == nil && d.AggregateRoot == nil && d.FragmentHashes == "" && d.Standings == "" && (d.ModelCertificate == nil || len(d.ModelCertificate.Signatures) == 0) {
 		return nil
 	}
 	if d.ModelHash == nil || d.AggregateRoot == nil || d.ModelCertificate == nil {
-		return errors.New("model_hash, aggregate_root and model_certificate must be all null or all set, and standings need them")
+		return errors.New("model_hash, aggregate_root and model_certificate must be all null or all set, and fragment_hashes and standings need them")
 	}
 	statement := ModelStatement{NetworkID: d.NetworkID, Round: d.Round, DecisionDigest: d.Digest(), ModelHash: *d.ModelHash, AggregateRoot: *d.AggregateRoot}
-	statement.Standings = d.Standings
+	statement.FragmentHashes, statement.Standings = d.FragmentHashes, d.Standings
 	return Model{Statement: statement, Certificate: *d.ModelCertificate}.Verify(config, d.DecisionStatement)
 }
 

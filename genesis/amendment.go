@@ -124,6 +124,8 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 		err = fmt.Errorf("protocol_version cannot go back from %d to %d", c.Settings.ProtocolVersion, version)
 	case next.Settings.Has(RuleFixedUpdateBits) && next.Settings.UpdateBits != c.Settings.UpdateBits:
 		err = fmt.Errorf("update_bits is fixed at %d; to change it, found another network from a checkpoint", c.Settings.UpdateBits)
+	case next.Settings.GetFragmentCount() != c.Settings.GetFragmentCount():
+		err = fmt.Errorf("fragment_count is fixed at %d; to change it, found another network from a checkpoint", c.Settings.GetFragmentCount())
 	case next.Settings.Has(RuleStrictText): // Certified amendments of version 1 were agreed without these rules.
 		err = errors.Join(
 			checkUnambiguous[Amendment](text),

@@ -3,6 +3,7 @@
 package genesis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,9 +91,21 @@ func Parse(text []byte) (*Config, error) {
 			return nil, err
 		}
 	}
-	if err := config.checkVersionedKeys(file.Settings); err != nil {
+	if err := cmp.Or(config.checkVersionedKeys(file.Settings), file.checkFragments()); err != nil {
 		return nil, err
 	}
 	config.inheritHolders(&Config{})
 	return config, nil
+}
+
+// checkFragments requires valid settings.
+func (f File) checkFragments() error {
+	count := f.Settings.GetFragmentCount()
+	if count > 1 && f.Model.InitialFormat != 0 {
+		return fmt.Errorf("initial_format is %d, expected 0 with fragment_count = %d", f.Model.InitialFormat, count)
+	}
+	if err := NewFragmentHashes(f.Model.InitialFragmentHashes...).CheckListed(f.Model.InitialHash, count); err != nil {
+		return fmt.Errorf("initial_fragment_hashes: %w", err)
+	}
+	return f.Model.CheckFragments(count)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // MaxParameters bounds the size of a model.
-const MaxParameters = 1 << 33
+const MaxParameters = 1 << 40
 
 // CheckParameterCount returns an error that names the limit if count is above it.
 func CheckParameterCount(count int64) error {
@@ -63,6 +63,8 @@ func (t Tensor) ElementCount() int {
 type Model struct {
 	// InitialHash is the model hash of round 0.
 	InitialHash signing.Hash `toml:"initial_hash" json:"initial_hash"`
+	// InitialFragmentHashes give InitialHash. A model of one fragment has none.
+	InitialFragmentHashes []signing.Hash `toml:"initial_fragment_hashes,omitempty,multiline" json:"initial_fragment_hashes,omitempty"`
 	// InitialFormat is 1 if model 0 is a checkpoint of protocol version 1, which round 1 migrates. It is 0 for the format of the settings.
 	InitialFormat int `toml:"initial_format,omitempty" json:"initial_format,omitempty"`
 	// RecipeHash and RecipeBytes are the SHA-256 digest and length of the recipe

@@ -74,6 +74,10 @@ type Settings struct {
 	LinkMbit float64 `toml:"link_mbit" json:"link_mbit"`
 	// UpdateBits is the number of bits per trained parameter of an update, without the scales. It is fixed at the founding.
 	UpdateBits int `toml:"update_bits" json:"update_bits"`
+	// ResultBits is the number of bits per trained parameter of an aggregate, without the scales: 2 or 4. 0 selects 4.
+	ResultBits int `toml:"result_bits,omitempty" json:"result_bits"`
+	// FragmentCount is the number of parts of the model, which the rounds carry in turn. 0 selects 1. It is fixed at the founding.
+	FragmentCount int `toml:"fragment_count,omitempty" json:"fragment_count"`
 	// ScaledStep lets a round with under half of the weight move the model, by a step that is scaled by its share. It is off
 	// by default, because faulty labs can be most of such a round. Turn it on if many labs are often absent (journal/weights.md).
 	ScaledStep bool `toml:"scaled_step" json:"scaled_step"`
@@ -118,9 +122,18 @@ func (s Settings) GetStragglerTimeout(period time.Duration) time.Duration {
 	return cmp.Or(time.Duration(s.StragglerTimeout), min(max(3*time.Second, period/40), 10*time.Second))
 }
 
+// GetResultBits returns ResultBits, or its default.
+func (s Settings) GetResultBits() int { return cmp.Or(s.ResultBits, 4) }
+
+// GetFragmentCount returns FragmentCount, or its default.
+func (s Settings) GetFragmentCount() int { return cmp.Or(s.FragmentCount, 1) }
+
 // Validate returns an error that names every setting outside its range.
 func (s Settings) Validate() error {
-	var stateError error
+	var stateError, resultBitsError error
+	if bits := s.GetResultBits(); bits != 2 && bits != 4 {
+		resultBitsError = fmt.Errorf("result_bits is %d, expected 2 or 4", bits)
+	}
 	if s.State != Running && s.State != Paused && s.State != Ended {
 		stateError = fmt.Errorf("state is %q, expected running, paused or ended", s.State)
 	}
@@ -130,6 +143,8 @@ func (s Settings) Validate() error {
 		checkRange("holder_warmup_rounds", s.HolderWarmupRounds, 0, 1<<32),
 		checkRange("link_mbit", s.LinkMbit, minLinkMbit, maxLinkMbit),
 		checkRange("update_bits", s.UpdateBits, 1, 3),
+		resultBitsError,
+		checkRange("fragment_count", s.GetFragmentCount(), 1, MaxFragmentCount),
 		checkRange("round_period", s.Period(), 100*time.Millisecond, 24*time.Hour),
 		checkRange("straggler_timeout", s.GetStragglerTimeout(0), 100*time.Millisecond, 24*time.Hour),
 		checkRange("ban_rounds", s.BanRounds, 0, 1<<32),

@@ -60,6 +60,8 @@ const (
 	RuleFixedUpdateBits Rule = 5
 	// RuleStandings adds scores to an update, sketches to a result, and the labs' standings to the model statement.
 	RuleStandings Rule = 5
+	// RuleFragments adds fragment_count and result_bits.
+	RuleFragments Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.
@@ -87,6 +89,9 @@ func (c *Config) CheckpointFormat(round uint64) int {
 func (c *Config) checkVersionedKeys(named Settings) error {
 	if c.Settings.StragglerTimeout != 0 && !c.Settings.Has(RuleStragglerTimeout) {
 		return errors.New("straggler_timeout needs protocol_version = 5")
+	}
+	if (c.Settings.FragmentCount != 0 || c.Settings.ResultBits != 0) && !c.Settings.Has(RuleFragments) {
+		return errors.New("fragment_count and result_bits need protocol_version = 5")
 	}
 	if !c.Settings.Has(RuleWeights) {
 		if slices.ContainsFunc(c.Members, func(member Member) bool { return member.Resources != Resources{} }) {

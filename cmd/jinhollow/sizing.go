@@ -40,7 +40,7 @@ type sizing struct {
 func estimateSizing(config *genesis.Config) sizing {
 	parameterCount := float64(config.Model.ParameterCount())
 	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1})
-	updateBytes := float64(availability.GetCodecLayout(config).GetUpdateSize())
+	updateBytes := float64(availability.GetCodecLayout(config, 1).GetUpdateSize())
 	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
 	aggregateBytes := float64(modelstore.GetAggregateSize(config))
 	minCapacity, maxCapacity, totalCapacity := math.Inf(1), 0.0, 0.0

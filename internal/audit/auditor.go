@@ -142,7 +142,7 @@ type RoundOptions struct {
 
 // OpenRound starts the audit of one round.
 func (a *Auditor) OpenRound(options RoundOptions) *Round {
-	layout := availability.GetCodecLayout(options.Config)
+	layout := availability.GetCodecLayout(options.Config, options.Round)
 	r := &Round{
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, seed: options.Seed, layout: layout,
 		sampler: newSampler(a.secret, layout, options.AuditStripes), entries: map[entryKey]*entry{}, waivedChecks: map[Reason]bool{},

@@ -76,7 +76,7 @@ func TestChosenFingerprintDoesNotMakeAnotherUpdateACopy(t *testing.T) {
 func newUntrainedFixture(t *testing.T, kind genesis.TensorKind) *fixture {
 	f := newSizedFixture(t, 7, 2000, testStripeCount)
 	f.config.Model.Tensors[0].Kind = kind
-	f.layout = availability.GetCodecLayout(f.config)
+	f.layout = availability.GetCodecLayout(f.config, 1)
 	var err error
 	f.state, err = model.NewState(genesis.ProtocolVersion, f.config.Model.Tensors, f.generateNoise())
 	f.requireNoError(err)

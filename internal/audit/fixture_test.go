@@ -56,7 +56,7 @@ func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int, we
 			file.Members[lab].Weight = &weights[lab]
 		}
 	}).Config
-	f.layout = availability.GetCodecLayout(f.config)
+	f.layout = availability.GetCodecLayout(f.config, 1)
 	var err error
 	f.state, err = model.NewState(genesis.ProtocolVersion, f.config.Model.Tensors, combineVectors(100, f.generateNoise(), 0, nil))
 	f.requireNoError(err)
@@ -250,7 +250,7 @@ func (f *fixture) applyRound(round *testRound) {
 			pieces = append(pieces, model.Piece{Participant: genesis.Participant(participant), ReaderAt: bytes.NewReader(round.pieces[participant][stripe])})
 		}
 		var err error
-		results[stripe], err = model.NewRules(f.config, len(results)).AggregateStripe(stripe, pieces, "")
+		results[stripe], err = model.NewRules(f.config, 1, len(results)).AggregateStripe(stripe, pieces, "")
 		f.requireNoError(err)
 	}
 	f.requireNoError(f.state.Apply(results, model.NewStep(f.config, table)))

@@ -19,7 +19,7 @@ func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
 		"new audit stripes": func(f *fixture) { f.auditStripes = 0b1100 },
 		"new stripe count": func(f *fixture) {
 			f.config.Settings.Stripes = 7
-			f.layout = availability.GetCodecLayout(f.config)
+			f.layout = availability.GetCodecLayout(f.config, 1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,7 +51,7 @@ type fixture struct {
 func newGeometry(parameterCount, stripeCount int) *update.Geometry {
 	return update.NewGeometry(availability.GetCodecLayout(testnetwork.New(4, 4, func(file *genesis.File) {
 		file.Model.Tensors[0].Shape, file.Settings.Stripes = []int{parameterCount}, stripeCount
-	}).Config))
+	}).Config, 1))
 }
 
 func (f *fixture) require(err error) {
@@ -294,7 +294,7 @@ func TestPieceWithAFalseFingerprintIsMalformed(t *testing.T) {
 func TestEverySegmentOfEveryValidModelFitsAPooledBuffer(t *testing.T) {
 	const maxMessageBytes = update.MaxSegmentBytes + 1024
 	for _, kind := range []genesis.TensorKind{genesis.Trained, genesis.Averaged} {
-		for _, parameterCount := range []int{1 << 20, 1 << 30, genesis.MaxParameters} {
+		for _, parameterCount := range []int{1 << 20, 1 << 30, genesis.MaxFragmentParameters} {
 			for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
 				layout := codec.NewLayout([]genesis.Tensor{{Shape: []int{parameterCount}, Kind: kind}}, stripeCount)
 				if size := roundPrefixBytes + update.NewGeometry(layout).GetFrameSize(0); size > maxMessageBytes {

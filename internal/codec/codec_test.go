@@ -67,7 +67,7 @@ func TestSizeAtTarget(t *testing.T) {
 	config := &genesis.Config{Model: genesis.Model{Tensors: []genesis.Tensor{{Shape: []int{40_000_000}}}}}
 	for _, test := range []struct{ version, bits, expected int }{{2, 3, 15_625_004}, {3, 3, 15_625_008}, {3, 2, 10_625_008}, {3, 1, 5_625_008}} {
 		config.Settings = genesis.Settings{ProtocolVersion: test.version, UpdateBits: test.bits}
-		if size := NewConfigLayout(config, 1).GetUpdateSize(); size != test.expected {
+		if size := NewConfigLayout(config, 1, 1).GetUpdateSize(); size != test.expected {
 			t.Errorf("%+v: update size is %d", test, size)
 		}
 	}

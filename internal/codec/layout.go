@@ -73,9 +73,9 @@ type Layout struct {
 	parameterCount, blockCount int
 }
 
-// NewConfigLayout returns the layout of the updates of the rounds in which config is in force.
-func NewConfigLayout(config *genesis.Config, stripeCount int) Layout {
-	layout := NewLayout(config.Model.Tensors, stripeCount)
+// NewConfigLayout returns the layout of the updates of a round in which config is in force.
+func NewConfigLayout(config *genesis.Config, round uint64, stripeCount int) Layout {
+	layout := NewLayout(config.Fragment(round).Tensors, stripeCount)
 	if config.Settings.Has(genesis.RuleUpdateBits) {
 		layout.Width, layout.HasStepCount = Width(config.Settings.UpdateBits), true
 	}

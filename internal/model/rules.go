@@ -57,11 +57,17 @@ type Rules struct {
 	IgnoresScores bool
 }
 
-// NewRules returns the Rules of the rounds that config governs.
-func NewRules(config *genesis.Config, stripeCount int) Rules {
+// NewRules returns the Rules of a round that config governs.
+func NewRules(config *genesis.Config, round uint64, stripeCount int) Rules {
+	rules := newRulesWithoutLayout(config)
+	rules.Layout = codec.NewConfigLayout(config, round, stripeCount)
+	return rules
+}
+
+func newRulesWithoutLayout(config *genesis.Config) Rules {
 	settings := config.Settings
 	return Rules{
-		Layout: codec.NewConfigLayout(config, stripeCount), ProtocolVersion: settings.ProtocolVersion, Roster: NewRoster(config),
+		ProtocolVersion: settings.ProtocolVersion, Roster: NewRoster(config),
 		ScaledStep: settings.ScaledStep && settings.Has(genesis.RuleWeights), IgnoresScores: !settings.Audit.BehaviorChecks,
 	}
 }
@@ -76,7 +82,7 @@ func (r Rules) movesModel(updateCount, acceptedWeight int) bool {
 
 // MovesModel reports whether the round that config governs and table decides takes an outer step.
 func MovesModel(config *genesis.Config, table certificate.Table) bool {
-	return NewRules(config, 1).movesModel(countEntries(table, certificate.Accept), SumAcceptedWeight(config, table))
+	return newRulesWithoutLayout(config).movesModel(countEntries(table, certificate.Accept), SumAcceptedWeight(config, table))
 }
 
 // SumAcceptedWeight returns the weight of the labs whose updates table accepts.
@@ -89,7 +95,7 @@ func SumAcceptedWeight(config *genesis.Config, table certificate.Table) (weight 
 
 // GetMinWeight returns the least weight of the accepted updates of a round that moves the model.
 func GetMinWeight(config *genesis.Config) int {
-	rules := NewRules(config, 1)
+	rules := newRulesWithoutLayout(config)
 	if !config.Settings.Has(genesis.RuleClippedMean) {
 		return legacy.MinUpdateCount
 	}
@@ -101,7 +107,7 @@ func GetMinWeight(config *genesis.Config) int {
 
 // GetMinUpdateCount returns the smallest number of accepted updates that can move the model: those of the heaviest labs.
 func GetMinUpdateCount(config *genesis.Config) (count int) {
-	rules := NewRules(config, 1)
+	rules := newRulesWithoutLayout(config)
 	ascending := slices.Sorted(slices.Values(rules.Roster))
 	for weight := 0; !rules.movesModel(count, weight); count++ {
 		weight += ascending[len(ascending)-1-count]

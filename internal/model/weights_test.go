@@ -30,7 +30,7 @@ func newWeightedConfig(weights []int, isStepScaled bool) *genesis.Config {
 // runWeightedRound returns the aggregate of vectors, which are by participant and nil for an absent lab, and the negated step.
 func runWeightedRound(t *testing.T, config *genesis.Config, vectors ...[]float32) (aggregate []byte, step []float32) {
 	t.Helper()
-	rules, state := NewRules(config, 3), newVectorState(make([]float32, weightedParameterCount))
+	rules, state := NewRules(config, 1, 3), newVectorState(make([]float32, weightedParameterCount))
 	updates, table := make([][][]byte, len(vectors)), make(certificate.Table, len(config.Members))
 	for participant, vector := range vectors {
 		if vector != nil {
@@ -92,12 +92,12 @@ func TestContributionsReportStepsAndClipping(t *testing.T) {
 	for weight, expectedFactor := range map[int]float64{1: 0.25, 8: 1} {
 		config := newWeightedConfig([]int{weight, 1, 1, 1, 1}, false)
 		aggregate, _ := runWeightedRound(t, config, vectors...)
-		actual := must(NewRules(config, 3).ReadContributions(bytes.NewReader(aggregate)))
+		actual := must(NewRules(config, 1, 3).ReadContributions(bytes.NewReader(aggregate)))
 		expected := []Contribution{{0, weight, 100, expectedFactor, 1, nil, nil, nil}, {1, 1, 101, 1, 1, nil, nil, nil}, {2, 1, 102, 1, 1, nil, nil, nil}, {3, 1, 103, 1, 1, nil, nil, nil}}
 		if len(actual) != 4 || !slices.Equal(actual[1:], expected[1:]) || math.Abs(actual[0].ClipFactor/expectedFactor-1) > 0.1 {
 			t.Errorf("contributions are %v, expected %v", actual, expected)
 		}
-		if _, err := NewRules(config, 3).ReadContributions(bytes.NewReader(aggregate[:len(aggregate)/2])); err == nil {
+		if _, err := NewRules(config, 1, 3).ReadContributions(bytes.NewReader(aggregate[:len(aggregate)/2])); err == nil {
 			t.Error("expected an error for a truncated aggregate")
 		}
 	}
@@ -148,7 +148,7 @@ func TestUpdateMetadataSetsTheStepCount(t *testing.T) {
 	config := newWeightedConfig([]int{1, 1, 1, 1}, false)
 	var file bytes.Buffer
 	must(0, safetensors.Write(&file, config.Model.Tensors, make([]float32, weightedParameterCount)))
-	layout := codec.NewConfigLayout(config, 2)
+	layout := codec.NewConfigLayout(config, 1, 2)
 	encodeWith := func(metadata string) ([][]byte, error) {
 		return safetensors.EncodeUpdate(bytes.NewReader(bytes.Replace(file.Bytes(), []byte(`"format":"pt"`), []byte(metadata), 1)), config.Model.Tensors, layout)
 	}

@@ -40,7 +40,7 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 	config := testnetwork.New(labCount, 4, func(file *genesis.File) {
 		file.Model.Tensors[0].Shape, file.Settings.Stripes = []int{stripeCount * stripeParameterCount}, stripeCount
 	}).Config
-	disk, layout, random := must(store.NewOSFS(b.TempDir())), availability.GetCodecLayout(config), rand.New(rand.NewPCG(1, 1))
+	disk, layout, random := must(store.NewOSFS(b.TempDir())), availability.GetCodecLayout(config, 1), rand.New(rand.NewPCG(1, 1))
 	weights = make([]float32, layout.GetParameterCount())
 	for index := range weights {
 		weights[index] = float32(1e-3 * random.NormFloat64())
@@ -67,7 +67,7 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 // BenchmarkComputePrimaryStripes aggregates the 4 stripes that one of 600 full nodes holds.
 func BenchmarkComputePrimaryStripes(b *testing.B) {
 	s, job, _ := newBenchmarkStore(b, targetLabCount, 4)
-	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config).GetUpdateSize()))
+	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config, 1).GetUpdateSize()))
 	job.Indexes = []int{0, 1, 2, 3}
 	inputs := make(chan func(time.Duration, aggregation.JobHandler), len(job.Indexes))
 	s.options.Post = func(input func(time.Duration, aggregation.JobHandler)) { inputs <- input }

@@ -15,7 +15,7 @@ func (s *Store) ListContributions(round uint64) ([]model.Contribution, error) {
 	if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round}); err != nil || aggregate.Root.IsZero() {
 		return []model.Contribution{}, err
 	}
-	rules := newRules(s.history.GetConfig(round))
+	rules := newRules(s.history.GetConfig(round), round)
 	if !genesis.RuleWeights.AppliesTo(rules.ProtocolVersion) {
 		return nil, fmt.Errorf("the contributions of round %d count as %w: protocol version %d did not record them", round, ErrPruned, rules.ProtocolVersion)
 	}
@@ -28,7 +28,7 @@ func (s *Store) ReadSketches(round uint64) (model.Sketches, error) {
 	if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round}); err != nil || aggregate.Root.IsZero() {
 		return model.Sketches{}, err
 	}
-	return readAggregate(s, round, newRules(s.history.GetConfig(round)).ReadSketches)
+	return readAggregate(s, round, newRules(s.history.GetConfig(round), round).ReadSketches)
 }
 
 func readAggregate[T any](s *Store, round uint64, read func(io.ReaderAt) (T, error)) (none T, _ error) {

@@ -189,7 +189,7 @@ func (s *Store) computeAndPostPart(job *aggregation.Computation, index int) {
 // computePart fails if a piece cannot be read. The source of the pieces then replaces it, or reports a disk failure.
 func (s *Store) computePart(job *aggregation.Computation, part aggregation.Blob) (*blob.Buffer, error) {
 	var data []byte
-	rules := newRules(job.Config)
+	rules := newRules(job.Config, job.Round)
 	for stripe := range getPartStripes(job.Config, int(part.Index)).All() {
 		var pieces []model.Piece
 		for _, participant := range job.Table.Accepted() {
@@ -231,7 +231,7 @@ func (s *Store) startModelJob(round uint64, parts [][]byte, compute func() (*mod
 		var standings certificate.Optional[certificate.Standings]
 		state, err := compute()
 		if err == nil && parts != nil {
-			standings, err = newRules(s.history.GetConfig(round)).ReadStandings(segmentReader(parts))
+			standings, err = newRules(s.history.GetConfig(round), round).ReadStandings(segmentReader(parts))
 		}
 		if err == nil {
 			hash = state.GetHash()
@@ -278,7 +278,7 @@ func (s *Store) applyRound(state *model.State, round uint64, table certificate.T
 		}
 		table = decision.Table
 	}
-	return applyAggregate(state, config, table, segments...)
+	return applyAggregate(state, config, round, table, segments...)
 }
 
 // loadModel takes the checkpoint of job from memory, or else from downloaded if that has it, or else from the disk.

@@ -24,7 +24,7 @@ func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	if aggregation.GetPartCount(config) > 1 {
 		layout.Context = signing.NewMessage("stripe-result", config.NetworkID).Uint64(id.Round).Uint32(uint32(id.Index))
 	}
-	rules := newRules(config)
+	rules := newRules(config, id.Round)
 	for stripe := range getPartStripes(config, int(id.Index)).All() {
 		layout.Size += int64(rules.GetResultSize(stripe))
 	}
@@ -48,8 +48,8 @@ func getPartStripes(config *genesis.Config, index int) availability.StripeSet {
 }
 
 // applyAggregate advances state by the aggregate that is the concatenation of segments, each of which holds whole results.
-func applyAggregate(state *model.State, config *genesis.Config, table certificate.Table, segments ...[]byte) error {
-	rules := newRules(config)
+func applyAggregate(state *model.State, config *genesis.Config, round uint64, table certificate.Table, segments ...[]byte) error {
+	rules := newRules(config, round)
 	var results [][]byte
 	for _, segment := range segments {
 		for len(segment) > 0 {
@@ -62,7 +62,7 @@ func applyAggregate(state *model.State, config *genesis.Config, table certificat
 
 // migrateState converts state to the format of config, which is all that a round without updates does.
 func migrateState(state *model.State, config *genesis.Config) error {
-	rules := newRules(config)
+	rules := newRules(config, config.FirstRound)
 	results := make([][]byte, availability.GetStripeCount(config))
 	for stripe := range results {
 		var err error
@@ -70,7 +70,7 @@ func migrateState(state *model.State, config *genesis.Config) error {
 			return err
 		}
 	}
-	return applyAggregate(state, config, nil, results...)
+	return applyAggregate(state, config, config.FirstRound, nil, results...)
 }
 
 // segmentReader reads the concatenation of segments, each of which holds whole results. No read spans two.
@@ -83,6 +83,6 @@ func (r segmentReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return bytes.NewReader(r[0]).ReadAt(buffer, offset)
 }
 
-func newRules(config *genesis.Config) model.Rules {
-	return model.NewRules(config, availability.GetStripeCount(config))
+func newRules(config *genesis.Config, round uint64) model.Rules {
+	return model.NewRules(config, round, availability.GetStripeCount(config))
 }

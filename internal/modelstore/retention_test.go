@@ -37,7 +37,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 }
 
 func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
-	maxCount := Retention{}.getMaxOldCount(8 * genesis.MaxParameters)
+	maxCount := Retention{}.getMaxOldCount(8 * genesis.MaxFragmentParameters)
 	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {

@@ -64,7 +64,7 @@ func (m *storedModel) replayRound(ctx context.Context, round uint64) error {
 		}
 	}
 	if config := s.history.GetConfig(round); s.history.GetConfig(round-1).CheckpointFormat(round-1) > 1 {
-		return m.AddRound(file, newRules(config), model.NewStep(config, nil))
+		return m.AddRound(file, newRules(config, round), model.NewStep(config, nil))
 	}
 	return m.replayVersion1Round(round)
 }

@@ -130,7 +130,7 @@ func (s *inputSweep) listNodeLimits() []fieldLimit {
 
 func (s *inputSweep) listPayloadControlLimits() []fieldLimit {
 	const maxListLength = 4096
-	chunkCount := update.NewGeometry(availability.GetCodecLayout(s.Config)).ChunkCount
+	chunkCount := update.NewGeometry(availability.GetCodecLayout(s.Config, 1)).ChunkCount
 	encode := func(message dispersal.Message) []byte {
 		message.Round = s.round
 		return message.Encode()
@@ -195,7 +195,7 @@ func (s *inputSweep) listLimits(kind inputType) []fieldLimit {
 	case machine.ChannelPayloadControl:
 		return s.listPayloadControlLimits()
 	case machine.ChannelPayload:
-		geometry := update.NewGeometry(availability.GetCodecLayout(s.Config))
+		geometry := update.NewGeometry(availability.GetCodecLayout(s.Config, 1))
 		frame, _, err := geometry.CutFrame(s.findLargestSample(kind.channel)[len(encodeRound(0)):])
 		s.Require(err)
 		return []fieldLimit{{"frame count", 256, func(count int) []byte { return append(encodeRound(s.round), bytes.Repeat(frame, count)...) }}}

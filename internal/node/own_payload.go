@@ -23,7 +23,7 @@ func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 	if self, _ := config.FindParticipant(n.options.Key.Public()); config.Weight(self) == 0 {
 		return nil, fmt.Errorf("%w: this member has weight 0 in round %d, so it only votes; a vote can give it a weight", ErrInvalidUpdate, round)
 	}
-	pieces, err := safetensors.EncodeUpdate(body, config.Model.Tensors, availability.GetCodecLayout(config))
+	pieces, err := safetensors.EncodeUpdate(body, config.Fragment(round).Tensors, availability.GetCodecLayout(config, round))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
@@ -34,7 +34,7 @@ func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 func (n *Node) SealUpdate(round uint64, pieces [][]byte) (*update.Payload, error) {
 	config := n.chain.GetHead().GetConfig(round)
 	self, _ := config.FindParticipant(n.options.Key.Public())
-	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
+	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config, round)), NetworkID: config.NetworkID, Round: round}
 	return format.Seal(self, update.DeriveSealKey(n.options.Key, config.NetworkID, round), pieces)
 }
 

@@ -20,7 +20,7 @@ func TestSparseModelAboveTheLimitIsRefusedByItsHeader(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err := OpenFiles(path)
-	if err == nil || errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "8589934593 parameters, and a network carries at most 8589934592") {
+	if err == nil || errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "1099511627777 parameters, and a network carries at most 1099511627776") {
 		t.Errorf("the error is %v, expected one that names the count and the limit", err)
 	}
 }

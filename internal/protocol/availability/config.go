@@ -33,7 +33,7 @@ func GetStripeCount(config *genesis.Config) int {
 	if !config.Settings.Has(genesis.RuleStripeResults) {
 		layout = codec.NewVectorLayout(layout.GetParameterCount(), 1)
 	}
-	updateBytes := layout.GetUpdateSize() - layout.GetTrailerBytes()
+	updateBytes := (layout.GetUpdateSize() - layout.GetTrailerBytes()) / config.Settings.GetFragmentCount()
 	// Removed members count too, so that a roster near the limit does not switch back and forth.
 	roundBytes := int64(updateBytes) * int64(len(config.Members))
 	maxCount := min(updateBytes/minPieceBytes, MaxStripeCount)
@@ -49,9 +49,9 @@ func GetStripeCount(config *genesis.Config) int {
 	}
 }
 
-// GetCodecLayout returns the layout of the updates of the rounds in which config is in force.
-func GetCodecLayout(config *genesis.Config) codec.Layout {
-	return codec.NewConfigLayout(config, GetStripeCount(config))
+// GetCodecLayout returns the layout of the updates of a round in which config is in force.
+func GetCodecLayout(config *genesis.Config, round uint64) codec.Layout {
+	return codec.NewConfigLayout(config, round, GetStripeCount(config))
 }
 
 // isDrawingCheaper reports whether drawn holders, with an audit stripe, receive a tenth less than those of the fixed ring.

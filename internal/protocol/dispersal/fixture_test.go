@@ -101,7 +101,7 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 	}).Config
 	options := RoundOptions{
 		Config: config, Round: 1, Self: lightLab, Layout: availability.NewRoundLayout(certificate.NewFirstRoundContext(config)),
-		Geometry: update.NewGeometry(availability.GetCodecLayout(config)),
+		Geometry: update.NewGeometry(availability.GetCodecLayout(config, 1)),
 	}
 	if g := options.Geometry; g.SegmentsPerChunk == 1 {
 		// The fewest chunks of one segment keep the expected sets short.

@@ -23,7 +23,7 @@ type Cache struct {
 	Signatures *dag.SignatureCache
 
 	topologies            recentValues[signing.Hash, *gossip.Topology]
-	geometries            recentValues[signing.Hash, *update.Geometry]
+	geometries            recentValues[fragmentKey, *update.Geometry]
 	layouts, fixedLayouts recentValues[signing.Hash, *availability.Layout]
 }
 
@@ -32,9 +32,15 @@ func (c *Cache) GetTopology(config *genesis.Config) *gossip.Topology {
 	return c.topologies.getOrCompute(config.Digest, func() *gossip.Topology { return gossip.NewTopology(config) })
 }
 
-// GetGeometry returns the chunks of an update under config.
-func (c *Cache) GetGeometry(config *genesis.Config) *update.Geometry {
-	return c.geometries.getOrCompute(config.Digest, func() *update.Geometry { return update.NewGeometry(availability.GetCodecLayout(config)) })
+type fragmentKey struct {
+	configDigest  signing.Hash
+	fragmentIndex int
+}
+
+// GetGeometry returns the chunks of an update of a round under config.
+func (c *Cache) GetGeometry(config *genesis.Config, round uint64) *update.Geometry {
+	key := fragmentKey{config.Digest, config.FragmentIndex(round)}
+	return c.geometries.getOrCompute(key, func() *update.Geometry { return update.NewGeometry(availability.GetCodecLayout(config, round)) })
 }
 
 // GetFixedLayout returns the fixed ring of config.

@@ -52,7 +52,7 @@ type transfer interface {
 func (r *Replica) buildTransferOptions() dispersal.RoundOptions {
 	round := r.round
 	return dispersal.RoundOptions{
-		Config: round.Config, Round: round.Round, Self: r.roster.Self, Layout: round.layout, Geometry: r.options.Cache.GetGeometry(round.Config),
+		Config: round.Config, Round: round.Round, Self: r.roster.Self, Layout: round.layout, Geometry: r.options.Cache.GetGeometry(round.Config, round.Round),
 		Tuning: r.timing, PeriodState: round.PeriodState,
 	}
 }

@@ -63,7 +63,7 @@ func (o *Offenders) listOffenders(hasForks bool) (peers []genesis.Participant) {
 func (o *Offenders) EndRound(round uint64, hasForks bool) {
 	for _, peer := range o.listOffenders(hasForks) {
 		if ban := o.suspensions[peer]; ban.LastRound < round {
-			o.suspensions[peer] = ban.Escalate(round, o.config.Settings.BanRounds)
+			o.suspensions[peer] = ban.Escalate(round, o.config.Settings.BanRounds, o.config.Settings.GetFragmentCount())
 		}
 	}
 	clear(o.costs)

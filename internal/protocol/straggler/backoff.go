@@ -65,9 +65,9 @@ func (h History) AddRound(round *Round, outcome Outcome) {
 		next := h[participant]
 		switch {
 		case round.waits[participant].heldFor > round.MaxHoldTime:
-			next.holds = next.holds.Escalate(outcome.Number, maxBackoffRounds)
+			next.holds = next.holds.Escalate(outcome.Number, maxBackoffRounds, 1)
 		case next.hasMissed:
-			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffRounds)
+			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffRounds, 1)
 		default:
 			next.hasMissed = true
 		}

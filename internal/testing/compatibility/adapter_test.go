@@ -14,7 +14,9 @@ import (
 
 func getVersion(config *genesis.Config) int { return config.Settings.ProtocolVersion }
 
-func getCodecLayout(config *genesis.Config) codec.Layout { return availability.GetCodecLayout(config) }
+func getCodecLayout(config *genesis.Config) codec.Layout {
+	return availability.GetCodecLayout(config, 1)
+}
 
 func newState(config *genesis.Config, weights []float32) *model.State {
 	return must(model.NewState(getVersion(config), config.Model.Tensors, weights))
@@ -27,7 +29,7 @@ func aggregateStripe(config *genesis.Config, stripe int, participants []genesis.
 	for index, content := range contents {
 		pieces = append(pieces, model.Piece{Participant: participants[index], ReaderAt: bytes.NewReader(content)})
 	}
-	return must(model.NewRules(config, availability.GetStripeCount(config)).AggregateStripe(stripe, pieces, ""))
+	return must(model.NewRules(config, 1, availability.GetStripeCount(config)).AggregateStripe(stripe, pieces, ""))
 }
 
 type chain struct {

@@ -82,7 +82,7 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 func (r *testRun) add(entries ...Entry) { r.entries = append(r.entries, entries...) }
 
 func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table, reference.Round) {
-	layout := availability.GetCodecLayout(r.Config)
+	layout := availability.GetCodecLayout(r.Config, 1)
 	input := reference.NewRound(r.Config, layout.StripeCount)
 	table := make(certificate.Table, testLabCount)
 	for node := range testLabCount {

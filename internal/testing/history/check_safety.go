@@ -132,7 +132,7 @@ func (c *checker) checkEquivocators() {
 				c.addViolation(PromiseEquivocation, number, "the outcome of lab %d is %q, but its ban lasts through round %d", node, outcome, lastBannedRounds[node])
 			}
 			if outcome == "equivocation" {
-				banLengths[node] = min(max(4, 8*banLengths[node]), config.Settings.BanRounds)
+				banLengths[node] = min(max(4*uint64(config.Settings.GetFragmentCount()), 8*banLengths[node]), config.Settings.BanRounds)
 				lastBannedRounds[node] = number + banLengths[node]
 				if first, isKnown := firstEvidenceRounds[node]; !isKnown || first > number {
 					c.addViolation(PromiseEquivocation, number, "lab %d is excluded for equivocation, but no node serves evidence", node)

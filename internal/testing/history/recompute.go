@@ -77,7 +77,7 @@ func (h *History) collectInput(number uint64) (input reference.Round, isComplete
 
 // hashPayload returns the payload hash of the sealed pieces of a lab of the scenario.
 func hashPayload(s *scenario.Scenario, config *genesis.Config, round uint64, lab genesis.Participant, pieces [][]byte) (signing.Hash, error) {
-	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
+	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config, round)), NetworkID: config.NetworkID, Round: round}
 	payload, err := format.Seal(lab, update.DeriveSealKey(s.DeriveKey(int(lab)), config.NetworkID, round), pieces)
 	if err != nil {
 		return signing.Hash{}, err

@@ -37,7 +37,7 @@ func TestRecomputeReportedModels(t *testing.T) {
 		t.Fatalf("the report has %d rounds, error %v", len(report.Rounds), err)
 	}
 	recipe := worker.BuildRecipe(s)
-	layout := codec.NewConfigLayout(&genesis.Config{Settings: s.Genesis, Model: genesis.Model{Tensors: recipe.ListTensors()}}, *recomputedStripes)
+	layout := codec.NewConfigLayout(&genesis.Config{Settings: s.Genesis, Model: genesis.Model{Tensors: recipe.ListTensors()}}, 1, *recomputedStripes)
 	naive := reference.New(recipe.ListTensors(), recipe.BuildInitialWeights())
 	for _, round := range report.Rounds {
 		accepted := slices.DeleteFunc(round.Decisions, func(entry history.DecisionReport) bool { return entry.Reason != "" })

@@ -104,7 +104,7 @@ func newNetwork(options networkOptions) (*network, error) {
 		settings.Stripes = max(availability.GetStripeCount(options.buildConfig(nodeCount, settings)), minDrawnStripeCount)
 	}
 	n.config, n.holderConfig = options.buildConfig(options.LabCount, settings), options.buildConfig(nodeCount, settings)
-	n.layout = availability.GetCodecLayout(n.config)
+	n.layout = availability.GetCodecLayout(n.config, 1)
 	if options.Defense != DefenseOff {
 		attackerWeight := weighted.Sum(model.NewRoster(n.config)[options.LabCount-options.AttackerCount:])
 		n.auditors = make([]*audit.Auditor, nodeCount-attackerWeight*nodeCount/n.config.TotalWeight())
@@ -194,7 +194,7 @@ func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 
 // applyRound aggregates the accepted submissions and takes the outer step.
 func (n *network) applyRound(table certificate.Table, submissions []*submission) (err error) {
-	results, rules := make([][]byte, n.layout.StripeCount), model.NewRules(n.config, n.layout.StripeCount)
+	results, rules := make([][]byte, n.layout.StripeCount), model.NewRules(n.config, 1, n.layout.StripeCount)
 	for index := range results {
 		var pieces []model.Piece
 		for _, update := range submissions {

@@ -40,6 +40,9 @@ func New(labCount, fullNodeCount int, edits ...func(*genesis.File)) Network {
 	for _, edit := range edits {
 		edit(&file)
 	}
+	if count := file.Settings.GetFragmentCount(); count > 1 && len(file.Model.InitialFragmentHashes) == 0 {
+		file.Model.SetInitialHashes(genesis.NewFragmentHashes(make([]signing.Hash, count)...))
+	}
 	var err error
 	if network.Config, err = file.Build(); err != nil {
 		panic(fmt.Sprintf("build test network with %d labs and %d full nodes: %v", labCount, fullNodeCount, err))

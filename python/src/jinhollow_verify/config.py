@@ -30,13 +30,14 @@ class Member:
 
 @dataclass(frozen=True)
 class Config:
-    """The roster in force from `first_round`. Of the settings, only the protocol version affects a check."""
+    """The roster in force from `first_round`. Of the settings, only two affect a check."""
 
     network_id: bytes
     digest: bytes
     first_round: int
     members: tuple[Member, ...]
     protocol_version: int
+    fragment_count: int = 1
 
     @property
     def format_version(self) -> int:
@@ -91,7 +92,9 @@ class Config:
             version = _get_protocol_version(amendment, self.protocol_version)
         except (AttributeError, LookupError, TypeError, ValueError) as error:
             raise InvalidDocumentError(f"amendment is malformed: {error!r}") from error
-        return Config(self.network_id, digest, round_number + 1, tuple(members), version)
+        return replace(
+            self, digest=digest, first_round=round_number + 1, members=tuple(members), protocol_version=version
+        )
 
 
 def _amend_members(members: list[Member], amendment: dict[str, Any]) -> list[Member]:
@@ -146,4 +149,5 @@ def parse_genesis(text: bytes) -> Config:
         raise ValueError("the genesis file needs format_version = 1 and [[member]] tables")
     network_id = compute_hash(_normalize_text(text))
     members = tuple(_parse_member(entry) for entry in document["member"])
-    return Config(network_id, network_id, 1, members, _get_protocol_version(document, 1))
+    fragment_count = document.get("settings", {}).get("fragment_count") or 1
+    return Config(network_id, network_id, 1, members, _get_protocol_version(document, 1), fragment_count)

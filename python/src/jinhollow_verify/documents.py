@@ -131,9 +131,20 @@ def _encode_standings(config: Config, standings: Any) -> bytes:
     return encode_integer(4 * len(records), "standings", 4) + b"".join(records)
 
 
+def _check_fragment_hashes(config: Config, document: Any) -> None:
+    if config.fragment_count == 1:
+        require("fragment_hashes" not in document, "fragment_hashes needs a fragment_count above 1")
+        return
+    listed = check_list(document.get("fragment_hashes"), "fragment_hashes")
+    require(len(listed) == config.fragment_count, f"fragment_hashes does not have {config.fragment_count} elements")
+    hashes = b"".join(decode_hex(text, "an element of fragment_hashes") for text in listed)
+    model_hash = compute_hash(b"jinhollow/fragments/v1" + hashes)
+    require(model_hash.hex() == document["model_hash"], "fragment_hashes does not hash to model_hash")
+
+
 def _check_round(config: Config, document: Any) -> str:
     required_keys = [*_list_statement_keys(config), "decisions", "certificate", *_MODEL_KEYS]
-    check_keys(document, "the round document", required_keys, ["amendment", "standings"])
+    check_keys(document, "the round document", required_keys, ["amendment", "fragment_hashes", "standings"])
     decisions = check_list(document["decisions"], "decisions")
     listed_leaves = [_encode_leaf(decision) for decision in decisions]
     participants = [participant for participant, member in enumerate(config.members) if not member.is_removed]
@@ -150,8 +161,11 @@ def _check_round(config: Config, document: Any) -> str:
 
     accepted_count = sum(decision["outcome"] == "accept" for decision in decisions)
     summary = f"round {document['round']}, {accepted_count} of {len(decisions)} updates accepted"
-    if all(document[key] is None for key in _MODEL_KEYS) and "standings" not in document:
+    if all(document[key] is None for key in _MODEL_KEYS) and document.keys().isdisjoint(
+        ["fragment_hashes", "standings"]
+    ):
         return f"{summary}, no model yet"
+    _check_fragment_hashes(config, document)
     message = encode_prefix("model", config.network_id) + encode_integer(document["round"], "round", 8)
     message += decision_digest + b"".join(decode_hex(document[key], key) for key in ("model_hash", "aggregate_root"))
     if "standings" in document:

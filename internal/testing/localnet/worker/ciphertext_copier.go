@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -33,7 +34,7 @@ func (w *worker) copyCiphertext(round uint64, spec *scenario.Adversary, own [][]
 	victims, size := w.listObservedLabs(spec), len(slices.Concat(own...))
 	for round%2 == 1 {
 		if data, _ := os.ReadFile(w.getObservationPath(round, victims[w.Node%len(victims)]) + ciphertextSuffix); len(data) == size {
-			return w.applyKeyStream(round, w.splitPieces(data))
+			return w.applyKeyStream(round, splitPieces(availability.GetCodecLayout(w.genesis, round), data))
 		}
 		if status := w.node.Load().GetStatus(); status.Round != round || status.TimeToDeadline < w.genesis.Settings.Period()/4 {
 			break

@@ -48,7 +48,7 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 	return func(round uint64, pieces [][]byte) []adversary.Publication {
 		publication := adversary.Publication{Pieces: pieces}
 		if w.attacks.StartAttack(round, scenario.AdversaryMalformed) != nil {
-			publication.Pieces = w.corruptPieces(pieces)
+			publication.Pieces = w.corruptPieces(round, pieces)
 		}
 		if spec := w.attacks.StartAttack(round, scenario.AdversaryCopy); spec != nil {
 			publication.Pieces = w.copyCiphertext(round, spec, pieces)
@@ -70,7 +70,7 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 // splitPublication returns one valid variant of publication per share, each for that share of the full nodes.
 func (w *worker) splitPublication(publication adversary.Publication, round uint64, shares []float64) []adversary.Publication {
 	var variants []adversary.Publication
-	layout := codec.NewConfigLayout(w.node.Load().GetConfig(), len(publication.Pieces))
+	layout := codec.NewConfigLayout(w.node.Load().GetConfig(), round, len(publication.Pieces))
 	for index, peers := range adversary.SplitFullNodes(w.node.Load().GetConfig(), genesis.Participant(w.Node), round, shares) {
 		variant := publication
 		variant.Peers = peers
@@ -95,8 +95,8 @@ func editFirstPiece(pieces [][]byte, edit func(piece []byte)) [][]byte {
 }
 
 // corruptPieces returns the payload of the adversary malformed.
-func (w *worker) corruptPieces(pieces [][]byte) [][]byte {
-	layout := codec.NewConfigLayout(w.node.Load().GetConfig(), len(pieces))
+func (w *worker) corruptPieces(round uint64, pieces [][]byte) [][]byte {
+	layout := codec.NewConfigLayout(w.node.Load().GetConfig(), round, len(pieces))
 	stripe, block := adversary.FindMalformedBlock(layout)
 	corrupted := slices.Clone(pieces)
 	corrupted[stripe] = slices.Clone(pieces[stripe])

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
@@ -67,14 +68,14 @@ func (w *worker) ReadUpdates(ctx context.Context, round uint64, participants []g
 	if round >= w.node.Load().GetStatus().Round {
 		return nil, nil
 	}
-	layout := availability.GetCodecLayout(w.genesis)
+	layout := availability.GetCodecLayout(w.genesis, round)
 	for _, participant := range participants {
 		data, err := os.ReadFile(w.getObservationPath(round, participant))
 		if err != nil || len(data) != layout.GetUpdateSize() {
 			continue
 		}
 		// A victim may be an adversary whose update is malformed.
-		if update, err := layout.Decode(w.splitPieces(data)); err == nil {
+		if update, err := layout.Decode(splitPieces(layout, data)); err == nil {
 			updates = append(updates, update)
 		}
 	}
@@ -82,8 +83,7 @@ func (w *worker) ReadUpdates(ctx context.Context, round uint64, participants []g
 }
 
 // splitPieces undoes the concatenation of an update's pieces.
-func (w *worker) splitPieces(data []byte) [][]byte {
-	layout := availability.GetCodecLayout(w.genesis)
+func splitPieces(layout codec.Layout, data []byte) [][]byte {
 	pieces := make([][]byte, layout.StripeCount)
 	for stripe := range pieces {
 		pieces[stripe], data = data[:layout.GetPieceSize(stripe)], data[layout.GetPieceSize(stripe):]

@@ -86,7 +86,7 @@ func (w *worker) buildAttacks(recipe trainer.Recipe) (trainer.Middleware, error)
 		spec := attack.Spec{
 			Kind: adversary.Kind, Participant: genesis.Participant(w.Node), Seed: w.scenario.Seed, Rounds: adversary.Rounds.ContainsRound,
 			Factor: adversary.Factor, Noise: adversary.Noise, AgeRounds: int(adversary.AgeRounds),
-			Settings: w.genesis.Settings, Layout: availability.GetCodecLayout(w.genesis),
+			Settings: w.genesis.Settings, Layout: availability.GetCodecLayout(w.genesis, 1),
 			Victims: w.listObservedLabs(&adversary), Observer: w,
 			OnAct: func(round uint64) { w.reportAttack(index, round) },
 		}
