@@ -393,3 +393,24 @@ func (d *drawnScenario) replaceUnreachedTrigger(rounds []history.RoundReport, pr
 	delete(d.dependentFaultRounds, faultNumber)
 	return true
 }
+
+var idleAdversaryPattern = regexp.MustCompile(`^failure: adversary \d+ \(\w+ on nodes (.*)\) never acted$`)
+
+// postponeEquivocation moves an equivocation from round 1 to round 2, and reports whether it did. It changes nothing unless
+// the only problem is that another attack of the same labs never acted: on short paths the evidence can precede every request for their payloads.
+func (d *drawnScenario) postponeEquivocation(problems []error) bool {
+	if len(problems) != 1 {
+		return false
+	}
+	match := idleAdversaryPattern.FindStringSubmatch(problems[0].Error())
+	if match == nil {
+		return false
+	}
+	prefix := fmt.Sprintf("kind = '%s'\nnodes = '%s'\nrounds = ", scenario.AdversaryEquivocate, match[1])
+	before, after, isFound := strings.Cut(d.attacks.String(), prefix+"'all'")
+	if isFound {
+		d.attacks.Reset()
+		d.attacks.WriteString(before + prefix + "'2-'" + after)
+	}
+	return isFound
+}

@@ -92,7 +92,7 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		return figures, err
 	}
 	problems := d.checkReport(report, &figures)
-	if d.replaceUnreachedTrigger(report.Rounds, problems) {
+	if d.replaceUnreachedTrigger(report.Rounds, problems) || d.postponeEquivocation(problems) {
 		if trace != nil {
 			fmt.Fprint(trace, d.getText())
 		}
@@ -190,7 +190,7 @@ func TestDripThatDelaysAllApprovalsStartsABackoff(t *testing.T) {
 
 // See journal/bugs/bug-drawn-faults-never-act.md.
 func TestDrawnFaultsAndAdversariesAct(t *testing.T) {
-	for _, seed := range []uint64{466, 805, 3049, 4636, 5191, 30495} {
+	for _, seed := range []uint64{280, 466, 805, 3049, 4636, 5191, 30495} {
 		if _, err := drawScenario(seed, 0).check(t.Context(), nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
