@@ -116,7 +116,7 @@ func (s *Store) useBlobs(ids ...aggregation.Blob) (blobs []*heldBlob, release fu
 }
 
 func (s *Store) fetchChunk(job aggregation.Fetch, buffer *heldBlob) {
-	ctx, cancel := context.WithTimeout(s.ctx, timing.Defaults.BlobCallTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, job.Timeout)
 	defer cancel()
 	// A peer charges each response to this node's budget, so none is requested that cannot be stored.
 	var response []byte

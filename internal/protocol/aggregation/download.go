@@ -126,6 +126,8 @@ type downloader struct {
 	behindSince machine.Deadline
 	// refusingPeers holds the peers that have refused a call since the last chunk.
 	refusingPeers map[genesis.Participant]bool
+	// openCallCounts holds the unanswered calls to each peer, and expiredCallCounts those that have timed out since the last finalized model.
+	openCallCounts, expiredCallCounts map[genesis.Participant]int
 	// retrievalSources have delivered a chunk of a running retrieval, and may be its only holders.
 	retrievalSources []genesis.Participant
 
@@ -137,7 +139,7 @@ type downloader struct {
 func (m *Machine) newDownloader() downloader {
 	return downloader{
 		downloads: map[Blob]*download{}, flow: m.newFlowControl(fullWindowBytes), retrievalFlow: m.newFlowControl(fullWindowBytes),
-		refusingPeers: map[genesis.Participant]bool{},
+		refusingPeers: map[genesis.Participant]bool{}, openCallCounts: map[genesis.Participant]int{}, expiredCallCounts: map[genesis.Participant]int{},
 	}
 }
 
@@ -205,11 +207,14 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 	m.markDirty(now)
 	state, d, id := &m.downloader, job.download, chunkID{job.download, job.Chunk}
 	d.callCounts[job.Chunk]--
+	state.openCallCounts[job.Peer]--
 	delete(state.flow.extraCalls, job)
 	delete(state.retrievalFlow.extraCalls, job)
 	if err != nil {
 		if errors.Is(err, machine.ErrRefused) {
 			state.refusingPeers[job.Peer] = true
+		} else if now >= job.requestedAt+job.Timeout {
+			state.expiredCallCounts[job.Peer]++
 		}
 		state.flow.Fail(now, job.Peer, id)
 		state.retrievalFlow.Fail(now, job.Peer, id)
@@ -284,7 +289,12 @@ func (m *Machine) requestChunks(d *download) {
 
 func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant, flow *flowControl) {
 	flow.Add(m.now, peer, chunkID{d, chunk}, int(min(d.size-int64(chunk)*ChunkBytes, ChunkBytes)))
-	job := Fetch{Peer: peer, Blob: d.blob, Chunk: chunk, download: d}
+	// A timeout does not remove a response from the peer's queue. So a call gets one BlobCallTimeout for each response
+	// that may precede its own, or else every retry would time out behind the responses that nobody awaits any more.
+	state := &m.downloader
+	state.openCallCounts[peer]++
+	timeout := time.Duration(state.openCallCounts[peer]+state.expiredCallCounts[peer]) * m.timing.BlobCallTimeout
+	job := Fetch{Peer: peer, Blob: d.blob, Chunk: chunk, Timeout: timeout, download: d, requestedAt: m.now}
 	m.ready.Fetches = append(m.ready.Fetches, job)
 	if d.callCounts[chunk] > 0 || m.announcer.findSource(peer) < 0 {
 		flow.extraCalls[job], flow.lastExtraCallAt = true, m.now

@@ -45,8 +45,11 @@ type Fetch struct {
 	Peer  genesis.Participant
 	Blob  Blob
 	Chunk int
+	// Timeout ends the call.
+	Timeout time.Duration
 
-	download *download
+	download    *download
+	requestedAt time.Duration
 }
 
 // Step stores the aggregate of Round durably and applies it to the node's model, which is that of the previous round.

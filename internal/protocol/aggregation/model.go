@@ -100,6 +100,7 @@ func (m *Machine) finalizeModel() {
 	if certified, ok := m.readStatement(computed.Round); ok && certified.ModelHash == computed.Hash {
 		m.model, m.ready.Finalized = modelProgress{state: stateHolding, Model: computed}, &computed
 		m.downloader.flow.extraCallLifetime = 0
+		clear(m.downloader.expiredCallCounts)
 		m.downloader.flow.ResetLatency(m.now)
 	} else if ok {
 		m.model, m.ready.WrongModel = modelProgress{retryAt: m.now + m.timing.ScanInterval}, &computed

@@ -35,7 +35,7 @@ type Parameters struct {
 	// approves other updates without one that starves, or without a neighbour stops being current.
 	FallbackTimeout time.Duration
 
-	// BlobCallTimeout ends a call for a blob chunk.
+	// BlobCallTimeout is the time that a call for a blob chunk gets for its response, and for each one that may precede it.
 	BlobCallTimeout time.Duration
 	// MaxExtraCallLifetime bounds the doubling of the time for which unanswered repeated requests block further ones.
 	MaxExtraCallLifetime time.Duration

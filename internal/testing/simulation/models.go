@@ -12,7 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
@@ -160,7 +159,7 @@ func (e *modelExecutor) computeOnAllCores(work time.Duration) (delay time.Durati
 func (e *modelExecutor) fetchChunk(fetch aggregation.Fetch) {
 	received := e.allocateBlob(fetch.Blob)
 	request := simnet.Packet{Channel: machine.ChannelBlob, Value: fetch, ValueBytes: blobFrameBytes}
-	e.host.Call(fetch.Peer, request, timing.Defaults.BlobCallTimeout, func(response simnet.Packet, err error) {
+	e.host.Call(fetch.Peer, request, fetch.Timeout, func(response simnet.Packet, err error) {
 		if err == nil {
 			received.Add(fetch.Chunk)
 			e.lastTransferTimes[e.id] = e.Now()

@@ -50,6 +50,30 @@ link = [{upload_mbit = %[1]g, download_mbit = %[1]g, round_trip = "100ms"}, {nod
 	}
 }
 
+// A full node's uplink is shared by 29 peers, so each of them gets one chunk of the aggregate per 35 s at 1.2 Mbit/s, and per 53 s at 0.8.
+func TestAggregateArrivesThroughQueuesThatOutlastACall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates two rounds of 30 labs")
+	}
+	for _, mbit := range []float64{1.2, 0.8} {
+		report := parseScenarioRun(t, fmt.Sprintf(`
+labs = 30
+full_nodes = 4
+rounds = 1
+genesis = {round_period = "2m", link_mbit = 250}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{advised = true}]
+link = [{upload_mbit = %[1]g, download_mbit = %[1]g, round_trip = "100ms"}, {nodes = "light", upload_mbit = 25, download_mbit = 50, inbound = false}]
+`, mbit)).run(t.Context())
+		requireSafety(t, report)
+		for _, violation := range report.Violations {
+			if strings.Contains(violation.String(), "did not finish") {
+				t.Errorf("%g Mbit/s: %v", mbit, violation)
+			}
+		}
+	}
+}
+
 func requireSafety(t *testing.T, report *history.Report) {
 	for _, violation := range report.Violations {
 		if violation.Promise != history.PromiseLiveness && violation.Promise != history.PromiseNone {
