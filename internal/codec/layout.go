@@ -160,12 +160,15 @@ func (l Layout) countGroupBytes(stripe int) int { return l.GetGroupCount(stripe)
 
 // LocateExtension returns the offset in a stripe's piece that follows the extensions of the averaged blocks before index.
 func (l Layout) LocateExtension(stripe, index int) int {
-	offset := l.countGroupBytes(stripe)
+	return l.countGroupBytes(stripe) + l.CountAveragedBlocks(stripe, index)*l.GetExtensionBytes()
+}
+
+// CountAveragedBlocks returns the number of a stripe's blocks before index that belong to averaged tensors.
+func (l Layout) CountAveragedBlocks(stripe, index int) (count int) {
 	for _, tensor := range l.averagedTensors {
-		first, end := l.countBlocksBefore(stripe, tensor.firstBlock), l.countBlocksBefore(stripe, tensor.endBlock)
-		offset += (min(end, index) - min(first, index)) * l.GetExtensionBytes()
+		count += min(l.countBlocksBefore(stripe, tensor.endBlock), index) - min(l.countBlocksBefore(stripe, tensor.firstBlock), index)
 	}
-	return offset
+	return count
 }
 
 // GetUpdateSize returns the total length in bytes of an update's pieces.

@@ -221,7 +221,7 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 		}
 		reduceScales(row[:extensionOffset], groupBytes, j.codeReductions[index])
 	}
-	cursor := j.Layout.NewBlockCursor()
+	cursor, blocks := j.Layout.NewBlockCursor(), j.result[j.locateResultBlock(j.stripe, start):]
 	for first := start; first < end; first += codec.GroupBlocks {
 		groups := t.data[(first-start)/codec.GroupBlocks*groupBytes:]
 		if position, isSampled := j.sample.findGroup(first / codec.GroupBlocks); isSampled {
@@ -230,17 +230,21 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 			t.kernel.sumGroup(groups, stride)
 		}
 		for lane := range min(codec.GroupBlocks, end-first) {
-			block := getResultBlock(j.result, first+lane)
-			if cursor.GetSpan(j.Layout.GetGlobalBlock(j.stripe, first+lane)).Kind != genesis.Averaged {
-				encodeResultBlock(block, &t.kernel.sums[lane], t.kernel.getExponent(lane), j.divisor)
-				continue
+			kind := cursor.GetSpan(j.Layout.GetGlobalBlock(j.stripe, first+lane)).Kind
+			switch {
+			case kind == genesis.Averaged:
+				rawBlocks := make([][codec.RawBlockSize]float32, len(j.pieces))
+				for index := range rawBlocks {
+					rawBlocks[index] = j.Layout.DecodeRaw(groups[index*stride:], lane, t.data[index*stride+extensionOffset:])
+				}
+				encodeRawResultBlock(blocks, j.averageRawBlocks(rawBlocks))
+				extensionOffset += j.Layout.GetExtensionBytes()
+			case j.ResultBits == narrowResultBits:
+				encodeNarrowBlock((*[narrowBlockSize]byte)(blocks), &t.kernel.sums[lane], t.kernel.getExponent(lane), j.divisor)
+			default:
+				encodeResultBlock((*[resultBlockSize]byte)(blocks), &t.kernel.sums[lane], t.kernel.getExponent(lane), j.divisor)
 			}
-			rawBlocks := make([][codec.RawBlockSize]float32, len(j.pieces))
-			for index := range rawBlocks {
-				rawBlocks[index] = j.Layout.DecodeRaw(groups[index*stride:], lane, t.data[index*stride+extensionOffset:])
-			}
-			encodeRawResultBlock(block, j.averageRawBlocks(rawBlocks))
-			extensionOffset += j.Layout.GetExtensionBytes()
+			blocks = blocks[j.getResultBlockSize(kind):]
 		}
 	}
 	return nil

@@ -62,6 +62,16 @@ func quantizeSums(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits
 	}
 }
 
+func quantizeNarrow(codes *[codeBytes]byte, sums *[codec.BlockSize]int32, shift int, threshold, zeroParity int32) (squareSum, productSum uint64) {
+	if cpu.X86.HasAVX2 {
+		return quantizeNarrowAVX2(codes, sums, shift, threshold, zeroParity)
+	}
+	return quantizeNarrowPortable(codes, sums, shift, threshold, zeroParity)
+}
+
+//go:noescape
+func quantizeNarrowAVX2(codes *[codeBytes]byte, sums *[codec.BlockSize]int32, shift int, threshold, zeroParity int32) (squareSum, productSum uint64)
+
 //go:noescape
 func findMaxSumAVX2(sums *[codec.BlockSize]int32) int32
 

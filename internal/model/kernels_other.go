@@ -15,3 +15,7 @@ func findMaxSum(sums *[codec.BlockSize]int32) int32 { return findMaxSumPortable(
 func quantizeSums(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits *[maxResultLevel]int32) {
 	quantizeSumsPortable(levels, sums, limits)
 }
+
+func quantizeNarrow(codes *[codeBytes]byte, sums *[codec.BlockSize]int32, shift int, threshold, zeroParity int32) (squareSum, productSum uint64) {
+	return quantizeNarrowPortable(codes, sums, shift, threshold, zeroParity)
+}

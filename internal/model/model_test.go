@@ -119,7 +119,7 @@ func aggregateWithStandings(rules Rules, updates [][][]byte, standings certifica
 
 func newReferenceRound(rules Rules, step Step, updates [][][]byte) reference.Round {
 	round := reference.Round{StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, Settings: genesis.Settings{
-		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ScaledStep: rules.ScaledStep,
+		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ResultBits: rules.ResultBits, ScaledStep: rules.ScaledStep,
 		OuterRate: step.Rate, OuterMomentum: step.Momentum, Audit: genesis.AuditSettings{BehaviorChecks: !rules.IgnoresScores},
 	}}
 	for participant, pieces := range updates {
@@ -168,7 +168,7 @@ func TestMatchesReference(t *testing.T) {
 			memberCount += random.IntN(2)
 			rules := newEqualRules(layout, memberCount)
 			rules.Layout.Width, rules.ScaledStep = codec.Width(1+random.IntN(3)), random.IntN(2) == 0
-			rules.IgnoresScores = random.IntN(10) == 0
+			rules.IgnoresScores, rules.ResultBits = random.IntN(10) == 0, []int{4, 2}[(int(seed)+round)%2]
 			maxWeight := []int{1, 3, 20, genesis.MaxWeight}[random.IntN(4)]
 			for participant := range min(round, 1) * (memberCount - 1) {
 				rules.Roster[participant] = random.IntN(maxWeight+1) >> random.IntN(2)
@@ -179,7 +179,7 @@ func TestMatchesReference(t *testing.T) {
 					updates[participant] = generateRawUpdate(random, rules.Layout, lowCode, highCode)
 				}
 			}
-			step := Step{ProtocolVersion: rules.ProtocolVersion, Rate: 2 * random.Float64(), Momentum: 0.99 * random.Float64(), Roster: rules.Roster}
+			step := Step{ProtocolVersion: rules.ProtocolVersion, Rate: 2 * random.Float64(), Momentum: 0.99 * random.Float64(), Roster: rules.Roster, ResultBits: rules.ResultBits}
 			results, expectedResults := aggregateWithStandings(rules, updates, standings), expected.Apply(newReferenceRound(rules, step, updates))
 			if !slices.EqualFunc(results, expectedResults, bytes.Equal) {
 				t.Fatalf("seed %d, round %d: results differ from the reference", seed, round)

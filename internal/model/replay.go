@@ -3,11 +3,8 @@ package model
 import (
 	"fmt"
 	"io"
-	"slices"
 	"sort"
 	"sync"
-
-	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 // Replay is the checkpoint that results from a stored checkpoint and the stored aggregates of the following rounds. The
@@ -20,8 +17,8 @@ type Replay struct {
 }
 
 type replayedRound struct {
-	aggregate   io.ReaderAt
-	layout      codec.Layout
+	aggregate io.ReaderAt
+	Rules
 	rate, decay float32
 	// offsets and gains are those of each stripe's result.
 	offsets []int64
@@ -38,7 +35,7 @@ var replayWindowPool = sync.Pool{New: func() any { return new(replayWindow) }}
 
 // AddRound appends the round whose aggregate is the concatenated results of all stripes. It must not overlap ReadAt.
 func (r *Replay) AddRound(aggregate io.ReaderAt, rules Rules, step Step) error {
-	round := replayedRound{aggregate: aggregate, layout: rules.Layout, rate: float32(step.Rate), decay: float32(step.Momentum)}
+	round := replayedRound{aggregate: aggregate, Rules: rules, rate: float32(step.Rate), decay: float32(step.Momentum)}
 	var offset int64
 	header := make([]byte, resultHeaderSize)
 	for stripe := range rules.Layout.StripeCount {
@@ -61,7 +58,7 @@ func (r *Replay) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	window := replayWindowPool.Get().(*replayWindow)
 	defer replayWindowPool.Put(window)
-	sectionBytes := 4 * r.rounds[0].layout.GetParameterCount()
+	sectionBytes := 4 * r.rounds[0].Layout.GetParameterCount()
 	for count := 0; count < len(buffer); {
 		position := int(offset) + count - checkpointHeaderSize
 		if position >= 2*sectionBytes {
@@ -88,7 +85,7 @@ func (r *Replay) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // computeWindow fills window with the parameters [start, end), and the rest of the blocks that they are in.
 func (r *Replay) computeWindow(window *replayWindow, start, end int) error {
-	layout := r.rounds[0].layout
+	layout := r.rounds[0].Layout
 	cursor := layout.NewBlockCursor()
 	firstBlock := sort.Search(layout.GetTotalBlockCount(), func(block int) bool { return cursor.GetSpan(block).End > start })
 	endBlock := sort.Search(layout.GetTotalBlockCount(), func(block int) bool { return cursor.GetSpan(block).Start >= end })
@@ -103,18 +100,19 @@ func (r *Replay) computeWindow(window *replayWindow, start, end int) error {
 		}
 	}
 	for _, round := range r.rounds {
-		stripeCount := round.layout.StripeCount
+		stripeCount := round.Layout.StripeCount
 		for first := firstBlock; first < min(firstBlock+stripeCount, endBlock); first++ {
-			stripe, block := first%stripeCount, first
-			window.means = resizeSlice(window.means, (endBlock-first+stripeCount-1)/stripeCount*resultBlockSize)
-			if err := readFullAt(round.aggregate, window.means, round.offsets[stripe]+resultHeaderSize+int64(first/stripeCount*resultBlockSize)); err != nil {
+			stripe := first % stripeCount
+			offset := round.locateResultBlock(stripe, first/stripeCount)
+			window.means = resizeSlice(window.means, round.locateResultBlock(stripe, (endBlock-stripe+stripeCount-1)/stripeCount)-offset)
+			if err := readFullAt(round.aggregate, window.means, round.offsets[stripe]+int64(offset)); err != nil {
 				return err
 			}
-			for mean := range slices.Chunk(window.means, resultBlockSize) {
+			for block, means := first, window.means; block < endBlock; block += stripeCount {
 				span := cursor.GetSpan(block)
-				from, to := 4*(span.Start-start), 4*(span.End-start)
-				applyMean(span.Kind, window.weights[from:to], window.momenta[from:to], (*[resultBlockSize]byte)(mean), round.gains[stripe], round.rate, round.decay)
-				block += stripeCount
+				from, to, size := 4*(span.Start-start), 4*(span.End-start), round.getResultBlockSize(span.Kind)
+				applyMean(span.Kind, window.weights[from:to], window.momenta[from:to], means[:size], round.gains[stripe], round.rate, round.decay)
+				means = means[size:]
 			}
 		}
 	}

@@ -19,12 +19,13 @@ func TestReplayOfAnyRangeEqualsApply(t *testing.T) {
 		replay := Replay{Base: bytes.NewReader(slices.Clone(state.GetCheckpoint()))}
 		for range 3 {
 			rules := newEqualRules(codec.NewLayout(tensors, 1+random.IntN(9)), 4)
+			rules.ResultBits = 2 + 2*random.IntN(2)
 			var updates [][][]byte
 			for range 4 * min(random.IntN(5), 1) {
 				updates = append(updates, generateRawUpdate(random, rules.Layout, 100, 150))
 			}
 			results, step := aggregateUpdates(rules, updates), defaultStep
-			step.Rate = random.Float64()
+			step.Rate, step.ResultBits = random.Float64(), rules.ResultBits
 			must(0, state.Apply(results, step))
 			must(0, replay.AddRound(bytes.NewReader(slices.Concat(results...)), rules, step))
 		}

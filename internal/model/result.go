@@ -12,7 +12,7 @@ import (
 )
 
 // A stripe's result is the clipped mean of its pieces at 4.125 bits per
-// parameter. Numbers are little-endian. Byte j of a block's levels holds levels
+// parameter, or at 2.125 as in narrow_result.go. Numbers are little-endian. Byte j of a block's levels holds levels
 // j and j+32 as signed nibbles, the first in its low half. A value is level * scale * gain,
 // and the gain is 0 exactly if the round does not move the model.
 //
@@ -33,7 +33,7 @@ func (r Rules) GetResultSize(stripe int) int {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
 		return legacy.GetResultSize(r.Layout, stripe)
 	}
-	return resultHeaderSize + r.Layout.GetBlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe) + r.countSketchBytes(stripe)
+	return r.locateResultBlock(stripe, r.Layout.GetBlockCount(stripe)) + r.countContributionBytes(stripe) + r.countSketchBytes(stripe)
 }
 
 func putResultHeader(result []byte, version, updateCount int, gain uint32) {
@@ -48,8 +48,21 @@ func getGain(result []byte) float32 {
 	return float32(binary.LittleEndian.Uint32(result[8:])) / unitGain
 }
 
-func getResultBlock(result []byte, index int) *[resultBlockSize]byte {
-	return (*[resultBlockSize]byte)(result[resultHeaderSize+index*resultBlockSize:])
+// getResultBlockSize returns the length in bytes of a block of a tensor of the given kind.
+func (r *Rules) getResultBlockSize(kind genesis.TensorKind) int {
+	switch {
+	case r.ResultBits != narrowResultBits:
+		return resultBlockSize
+	case kind == genesis.Averaged:
+		return narrowRawSize
+	}
+	return narrowBlockSize
+}
+
+// locateResultBlock returns the offset in a stripe's result of its block at index. Its cost is linear in the averaged tensors.
+func (r Rules) locateResultBlock(stripe, index int) int {
+	averagedCount := r.Layout.CountAveragedBlocks(stripe, index)
+	return resultHeaderSize + (index-averagedCount)*r.getResultBlockSize(genesis.Trained) + averagedCount*r.getResultBlockSize(genesis.Averaged)
 }
 
 func getResultLevel(levels *[levelBytes]byte, index int) int8 {
@@ -67,7 +80,7 @@ func (r Rules) ValidateResult(stripe int, result []byte) error {
 	return nil
 }
 
-func encodeRawResultBlock(block *[resultBlockSize]byte, means [codec.RawBlockSize]float32) {
+func encodeRawResultBlock(block []byte, means [codec.RawBlockSize]float32) {
 	for index, mean := range means {
 		putFloat32(block[1:], index, mean)
 	}

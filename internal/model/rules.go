@@ -51,6 +51,8 @@ type Rules struct {
 	Layout          codec.Layout
 	ProtocolVersion int
 	Roster          Roster
+	// ResultBits is genesis.Settings.ResultBits.
+	ResultBits int
 	// ScaledStep is genesis.Settings.ScaledStep.
 	ScaledStep bool
 	// IgnoresScores is the negation of genesis.AuditSettings.BehaviorChecks.
@@ -67,7 +69,7 @@ func NewRules(config *genesis.Config, round uint64, stripeCount int) Rules {
 func newRulesWithoutLayout(config *genesis.Config) Rules {
 	settings := config.Settings
 	return Rules{
-		ProtocolVersion: settings.ProtocolVersion, Roster: NewRoster(config),
+		ProtocolVersion: settings.ProtocolVersion, Roster: NewRoster(config), ResultBits: settings.ResultBits,
 		ScaledStep: settings.ScaledStep && settings.Has(genesis.RuleWeights), IgnoresScores: !settings.Audit.BehaviorChecks,
 	}
 }

@@ -22,6 +22,8 @@ type Step struct {
 	ProtocolVersion int
 	Rate, Momentum  float64
 	Roster          Roster
+	// ResultBits is genesis.Settings.ResultBits.
+	ResultBits int
 	// RejectedCount is the number of the table's Rejected entries. Only version 1 uses it.
 	RejectedCount int
 }
@@ -30,7 +32,7 @@ type Step struct {
 func NewStep(config *genesis.Config, table certificate.Table) Step {
 	return Step{
 		ProtocolVersion: config.Settings.ProtocolVersion, Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
-		Roster: NewRoster(config), RejectedCount: countEntries(table, certificate.Rejected),
+		Roster: NewRoster(config), ResultBits: config.Settings.ResultBits, RejectedCount: countEntries(table, certificate.Rejected),
 	}
 }
 
@@ -39,7 +41,9 @@ func NewStep(config *genesis.Config, table certificate.Table) Step {
 // momentum unchanged. A step of version 2 first migrates a state of version 1.
 // After an error s is unchanged.
 func (s *State) Apply(results [][]byte, step Step) error {
-	if err := s.validateStep(results, step); err != nil {
+	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster, ResultBits: step.ResultBits}
+	rules.Layout.StripeCount = len(results)
+	if err := s.validateStep(rules, results, step); err != nil {
 		return err
 	}
 	s.invalidateTree()
@@ -53,20 +57,18 @@ func (s *State) Apply(results [][]byte, step Step) error {
 	}
 	blockCount := s.layout.GetTotalBlockCount()
 	parallel.ForEach((blockCount+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
-		s.stepBlocks(results, tile*stepTileBlocks, min((tile+1)*stepTileBlocks, blockCount), float32(step.Rate), float32(step.Momentum))
+		s.stepBlocks(&rules, results, tile*stepTileBlocks, min((tile+1)*stepTileBlocks, blockCount), float32(step.Rate), float32(step.Momentum))
 	})
 	return nil
 }
 
-func (s *State) validateStep(results [][]byte, step Step) error {
+func (s *State) validateStep(rules Rules, results [][]byte, step Step) error {
 	if step.ProtocolVersion < s.version || step.ProtocolVersion > genesis.ProtocolVersion {
 		return fmt.Errorf("protocol_version is %d, expected %d to %d", step.ProtocolVersion, s.version, genesis.ProtocolVersion)
 	}
 	if len(results) < 1 || len(results) > genesis.MaxStripes {
 		return fmt.Errorf("aggregate has %d stripes, expected 1 to %d", len(results), genesis.MaxStripes)
 	}
-	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster}
-	rules.Layout.StripeCount = len(results)
 	for stripe, result := range results {
 		if err := rules.ValidateResult(stripe, result); err != nil {
 			return err
@@ -82,24 +84,36 @@ func (s *State) validateStep(results [][]byte, step Step) error {
 }
 
 // stepBlocks applies the outer step to the blocks [start, end).
-func (s *State) stepBlocks(results [][]byte, start, end int, rate, decay float32) {
+func (s *State) stepBlocks(rules *Rules, results [][]byte, start, end int, rate, decay float32) {
 	allWeights, allMomenta, cursor := s.getSection(weightsSection), s.getSection(momentumSection), s.layout.NewBlockCursor()
+	var offsets [genesis.MaxStripes]int
+	for block := start; block < start+len(results); block++ {
+		offsets[block%len(results)] = rules.locateResultBlock(block%len(results), block/len(results))
+	}
 	for block := start; block < end; block++ {
-		result, span := results[block%len(results)], cursor.GetSpan(block)
+		stripe, span := block%len(results), cursor.GetSpan(block)
+		mean := results[stripe][offsets[stripe]:][:rules.getResultBlockSize(span.Kind)]
+		offsets[stripe] += len(mean)
 		weights, momenta := allWeights[4*span.Start:4*span.End], allMomenta[4*span.Start:4*span.End]
-		applyMean(span.Kind, weights, momenta, getResultBlock(result, block/len(results)), getGain(result), rate, decay)
+		applyMean(span.Kind, weights, momenta, mean, getGain(results[stripe]), rate, decay)
 	}
 }
 
 // applyMean applies the outer step to the values of one block.
-func applyMean(kind genesis.TensorKind, weights, momenta []byte, mean *[resultBlockSize]byte, gain, rate, decay float32) {
-	levels, unit := (*[levelBytes]byte)(mean[1:]), float32(int64(codec.DecodeScale(mean[0])))*codec.Unit*gain
-	switch {
-	case kind == genesis.Averaged:
+func applyMean(kind genesis.TensorKind, weights, momenta, mean []byte, gain, rate, decay float32) {
+	if kind == genesis.Averaged {
 		subtractMeans(weights, mean[1:])
-	case len(weights) == blockBytes:
+		return
+	}
+	levels, unit := new([levelBytes]byte), float32(int64(codec.DecodeScale(mean[0])))*codec.Unit*gain
+	if len(mean) == narrowBlockSize {
+		widenCodes(levels, (*[codeBytes]byte)(mean[1:]))
+	} else {
+		levels = (*[levelBytes]byte)(mean[1:])
+	}
+	if len(weights) == blockBytes {
 		stepBlock((*[blockBytes]byte)(weights), (*[blockBytes]byte)(momenta), levels, unit, rate, decay)
-	default:
+	} else {
 		var paddedWeights, paddedMomenta [blockBytes]byte
 		copy(paddedWeights[:], weights)
 		copy(paddedMomenta[:], momenta)

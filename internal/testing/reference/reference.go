@@ -166,9 +166,11 @@ func (m *Model) Apply(round Round) (results [][]byte) {
 		m.standings = append(m.standings, standings[participant%round.StripeCount][participant])
 	}
 	rate, decay := float32(round.Settings.OuterRate), float32(round.Settings.OuterMomentum)
+	offsets := slices.Repeat([]int{16}, round.StripeCount)
 	for number, block := range m.blocks {
 		result := results[number%round.StripeCount]
-		encoded := result[16+33*(number/round.StripeCount):]
+		encoded := result[offsets[number%round.StripeCount]:]
+		offsets[number%round.StripeCount] += round.getResultBlockSize(block)
 		unit := float32(math.Ldexp(float64(decodeScale(encoded[0]))*float64(binary.LittleEndian.Uint32(result[8:])), -47))
 		for position := range block.length {
 			weight, momentum := &m.weights[block.start+position], &m.momentum[block.start+position]
@@ -178,8 +180,7 @@ func (m *Model) Apply(round Round) (results [][]byte) {
 				}
 				continue
 			}
-			nibble := int(encoded[1+position%32]) >> (4 * (position / 32)) & 15
-			gradient := multiply(float32((nibble+8)%16-8), unit)
+			gradient := multiply(float32(round.decodeResultLevel(encoded, position)), unit)
 			if *momentum = add(multiply(decay, *momentum), gradient); math.Abs(float64(*momentum)) < math.Ldexp(1, -60) {
 				*momentum = 0
 			}
@@ -198,7 +199,11 @@ func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 	}
 	result := binary.LittleEndian.AppendUint32(nil, uint32(round.Settings.ProtocolVersion))
 	result = binary.LittleEndian.AppendUint32(result, uint32(len(round.Updates)))
-	result = append(result, make([]byte, 8+33*len(blocks))...)
+	result = append(result, make([]byte, 8)...)
+	var offsets []int
+	for _, block := range blocks {
+		offsets, result = append(offsets, len(result)), append(result, make([]byte, round.getResultBlockSize(block))...)
+	}
 	records := slices.Repeat([][10]byte{{}}, len(round.Weights))
 	_, sketchBlockCount := m.getSketchShape(round, len(blocks))
 	sketches := make([]byte, 32+len(round.Weights)*sketchBlockCount*33)
@@ -214,10 +219,10 @@ func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 		masses, extensionOffset := make([]int64, len(pieces)), groupsEnd
 		for index, block := range blocks {
 			if block.isAveraged {
-				averageBlock(round, pieces, index, extensionOffset, result[16+33*index:])
+				averageBlock(round, pieces, index, extensionOffset, result[offsets[index]:])
 				extensionOffset += 8 * (3 - round.Settings.UpdateBits)
 			} else {
-				scales[index] = clipBlock(round, pieces, index, result[16+33*index:], masses)
+				scales[index] = clipBlock(round, pieces, index, result[offsets[index]:], masses)
 			}
 		}
 		_, shareSum := round.listShares()
@@ -352,7 +357,8 @@ func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses [
 			sums[position] += (coefficient*shares[update] + 1<<13) >> 14 * level
 		}
 	}
-	encodeMeans(encoded, sums, length-25, computeDivisor(shareSum))
+	encode := map[int]func([]byte, [64]int64, int64, int64){2: encodeNarrowMeans, 4: encodeMeans}[round.Settings.GetResultBits()]
+	encode(encoded, sums, length-25, computeDivisor(shareSum))
 	return scales
 }
 
