@@ -126,6 +126,8 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		return LabAbsent
 	case hasRecentOutage && node.isDisconnectedDuring(min(limit, firstCut), limit):
 		return LabDisconnected
+	case index >= len(h.GetConfig(1).Members) && node.firstOpening.add(reconnectionTime) > limit:
+		return LabDisconnected // An added lab's first catch-up ends at any time of a round.
 	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start uncleanStart) bool { return h.mustAbstain(start, round, firstCut) }):
 		return LabRecovering
 	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained > limit:

@@ -46,8 +46,8 @@ func (i intervals) covers(start, end Time) bool {
 // nodeHistory is the state of one node over the whole run.
 type nodeHistory struct {
 	hasRecord, hasStarted, isUp, isSuspended bool
-	// endTime is when its host ended the run.
-	endTime Time
+	// firstOpening is when the node first opened a round, and endTime when its host ended the run.
+	firstOpening, endTime Time
 	// hostNodes are the nodes of the same record.
 	hostNodes    []int
 	activeFaults []*faultOccurrence

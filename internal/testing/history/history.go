@@ -158,6 +158,7 @@ func (h *History) addStep(entry Entry) {
 	switch entry.Kind {
 	case KindOpen:
 		setFirstTime(&steps.open)
+		setFirstTime(&h.nodes[entry.Node].firstOpening)
 	case KindTrained:
 		setFirstTime(&steps.trained)
 	case KindPublish:
