@@ -64,6 +64,8 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), inspectionTimeout)
 	defer cancel()
 	nodeStatus := s.node.GetStatus()
+	// The chain serves a decision before the event loop, which a slow disk can block, publishes its next snapshot.
+	nodeStatus.DecidedRound = max(nodeStatus.DecidedRound, s.node.GetDecidedRound())
 	status := s.convertStatus(nodeStatus)
 	recentRounds, lastRollback := s.recentRounds.listRounds(ctx, s.node, nodeStatus)
 	if status.RecentRounds = recentRounds; lastRollback != nil {

@@ -340,12 +340,13 @@ async def limit_resource(network: Network, generator: Random, kind: int, soft_li
     nodes = generator.choice([choose_minority(network, generator), network.nodes])
     processes = [node.process for node in nodes if node.process]
     network.replace_state(nodes, "up", "paused")
-    hard_limit = resource.getrlimit(kind)[1]
+    start, hard_limit = network.get_time(), resource.getrlimit(kind)[1]
     previous_limits = [resource.prlimit(process.pid, kind, (soft_limit, hard_limit)) for process in processes]
     await asyncio.sleep(choose_duration(network, generator) + 2)
     for process, limits in zip(processes, previous_limits, strict=True):
         if process.poll() is None:
             resource.prlimit(process.pid, kind, limits)
+    network.record_event("resource_limit", start=start, nodes=[node.index for node in nodes])
     await asyncio.sleep(1)
     network.replace_state(nodes, "paused", "up")
 

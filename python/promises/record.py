@@ -57,15 +57,18 @@ def describe_event(event: Event) -> str:
     return f"{times} node {event.get('node')} {event.get('path', event['kind'])} {event.get('style', '')} -> {answer}"
 
 
-def mask_injected_error(event: Event) -> Event:
-    """The answer 500 is documented for a disk error, so one that a resource limit has caused counts as no answer."""
-    is_injected = event.get("code") == 500 and event["body"]["message"].endswith(_INJECTED_ERRORS)
-    return event | {"code": 0} if is_injected else event
+def mask_injected_error(event: Event, limits: list[Event]) -> Event:
+    """The answer 500 is documented for a disk error, so one that a limit on its node has caused counts as no answer."""
+    if event.get("code") != 500 or not event["body"]["message"].endswith(_INJECTED_ERRORS):
+        return event
+    overlapping = [limit for limit in limits if limit["start"] <= event["end"] and event["start"] <= limit["end"]]
+    return event | {"code": 0} if any(event["node"] in limit["nodes"] for limit in overlapping) else event
 
 
 class Record:
     def __init__(self, events: list[Event]) -> None:
-        self.events = sorted(map(mask_injected_error, events), key=lambda event: event["end"])
+        limits = [event for event in events if event["kind"] == "resource_limit"]
+        self.events = sorted((mask_injected_error(event, limits) for event in events), key=lambda event: event["end"])
         self.by_kind: dict[str, list[Event]] = defaultdict(list)
         for event in self.events:
             self.by_kind[event["kind"]].append(event)

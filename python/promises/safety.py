@@ -59,18 +59,14 @@ def check_agreement(record: Record) -> Assertions:
 def check_durability(record: Record) -> Assertions:
     """A node keeps reporting what it has reported, also after a crash."""
     model_reports: dict[int, Timeline] = defaultdict(Timeline)
-    status_reports: dict[int, Timeline] = defaultdict(Timeline)
     for event in record.events:
         if not event.get("code") or record.is_restoring(node := event["node"], event["end"]):
             continue
         kind, body, start, is_ok = event["kind"], event["body"], event["start"], event["code"] == 200
         finalized_round = record.finalized[node].get_round_before(start)
         if kind == "status" and is_ok:
-            # The status follows a stored document once the node's write has returned, which also delays confirmations.
-            settled_round = record.decided[node].get_round_before(start - max(0.5, body["seconds_since_confirmation"]))
-            yield body["decided_round"] >= max(settled_round, status_reports[node].get_round_before(start)), event
+            yield body["decided_round"] >= record.decided[node].get_round_before(start), event
             yield body["finalized_round"] >= finalized_round or not body["current"], event
-            status_reports[node].add_report(body["decided_round"], event["end"])
         elif kind in ("round", "origin") and event["round"] <= record.decided[node].get_round_before(start):
             yield is_ok or "stopping" in record.get_request_states(event), event
             if kind == "round" and is_ok and body["model_hash"]:

@@ -92,3 +92,7 @@ def test_each_check_detects_a_doctored_record(binary: Path, tmp_path: Path) -> N
         violations = list_violations(record, check)
         DOCTORINGS[check](record)
         assert len(list_violations(Record(record.events), check)) > len(violations), check.__name__
+    # No limit was injected, so a node that runs out of descriptors is at fault.
+    record = Record(json.loads(encoded))
+    record.by_kind["evidence"][0].update(code=500, body={"message": "too many open files"})
+    assert list_violations(Record(record.events), safety.check_honest_labs)
