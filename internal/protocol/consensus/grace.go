@@ -27,6 +27,8 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 	// minEnd is the result of extendGraceOnOverload, which last raised it at extendedAt.
 	minEnd, extendedAt time.Duration
+	// lastUpdatesEnd is the time until which verdicts raise minEnd although most updates are resolved.
+	lastUpdatesEnd time.Duration
 	// auditInputs and auditLatency are the arguments of SetAuditLoad.
 	auditInputs  lattice.Bits
 	auditLatency time.Duration
@@ -109,7 +111,8 @@ func (g *gracePeriod) getMaxEnd() time.Duration {
 
 // extendGraceOnOverload leaves an overloaded node two more steps whenever most creators have given new verdicts while most
 // updates are unresolved. A cut would then empty the round. Faulty nodes are too few to meet the first condition.
-// Once the regular grace period is over, the first condition suffices, so that the last updates to arrive are not lost.
+// If most updates have outlasted the regular grace period, the first condition suffices for two further steps, so that the last
+// ones are not lost. It must not for longer, because faulty labs can meet it by completing their updates in turn.
 func (r *Round) extendGraceOnOverload() {
 	g := r.grace
 	if r.schedule.hasCut || !timing.IsOverloaded(r.GetLag()) {
@@ -121,9 +124,12 @@ func (r *Round) extendGraceOnOverload() {
 			activeCount++
 		}
 	}
-	isExtended := r.now > g.schedule.graceStart+r.timing.Grace()
-	if 2*activeCount > len(r.followed) && (isExtended || r.areMostUpdatesUnresolved(r.schedule.timely)) {
-		g.minEnd, g.extendedAt = min(r.now+2*r.timing.MinGraceStep(), g.getMaxEnd()), r.now
+	extension, areMostUnresolved := 2*r.timing.MinGraceStep(), r.areMostUpdatesUnresolved(r.schedule.timely)
+	if areMostUnresolved && g.graceStep == timing.GraceStepCount && r.now >= g.getStepEnd(g.graceStep) {
+		g.lastUpdatesEnd = r.now + extension
+	}
+	if 2*activeCount > len(r.followed) && (areMostUnresolved || r.now < g.lastUpdatesEnd) {
+		g.minEnd, g.extendedAt = min(r.now+extension, g.getMaxEnd()), r.now
 	}
 }
 

@@ -46,6 +46,32 @@ func TestOverloadExtendsTheGracePeriodOnlyWhileVerdictsArrive(t *testing.T) {
 	}
 }
 
+// Faulty labs can make every node give a verdict whenever they choose. In each third of a grace period one more update is accepted.
+func TestLastUpdatesProlongAGracePeriodOnlyBrieflyAndAfterMostHaveOutlastedIt(t *testing.T) {
+	const labCount = 16
+	// Most updates are accepted in step majorityStep. Until then the nodes give an endorsement in each step.
+	for _, majorityStep := range []int{0, 4} {
+		c := newCluster(t, labCount, 4, nil)
+		c.judge = func(*testNode, certificate.Header) {}
+		c.publish(labCount)
+		c.runUntil(testPeriod)
+		for step := range majorityStep + 8 {
+			for _, node := range c.nodes {
+				node.Endorse(c.Now(), c.newHeader(min(step, majorityStep), ""), node.layout.GetStripes())
+				for participant := 0; step >= majorityStep && participant <= labCount/2+step-majorityStep; participant++ {
+					node.accept(c.Now(), c.newHeader(participant, ""), node.layout.GetStripes())
+				}
+			}
+			for end := c.Now() + c.nodes[0].timing.Grace()/3; c.Now() < end; c.step() {
+				for _, node := range c.nodes {
+					node.Load.Observe(c.Now(), 20*time.Millisecond)
+				}
+			}
+		}
+		checkKinds(t, c.runToDecision(time.Minute).Table, "aaaaaaaaaaarrrrr")
+	}
+}
+
 // The event loops have no lag. The first fastCount nodes approve at the deadline, and the others after auditGraceCount grace periods.
 func TestCutWaitsForAQuorumOfAudits(t *testing.T) {
 	for name, test := range map[string]struct {
