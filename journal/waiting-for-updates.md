@@ -41,8 +41,8 @@ other labs die in each round. Against persistent cheaters the two are equal from
 | When no backoff starts | If over two fifths of all labs would get one. With 26 of 30 missing, overload gave one to the other 4 | Two fifths of the timely updates |
 | A drip that is accepted | | Over a quarter of the grace period starts a backoff at once, which an accept does not end. The lab could otherwise hold every other round |
 | The default at a long period | A fortieth of the period without a bound. At 10 minutes, three frozen labs held the decision for 15.3 s instead of 5.9 s, and on slow links the model took 63.4 s, which broke promise 4 | At most 10 s. The 60 s of that promise do not grow with the period, and neither does a segment |
-| When most labs count as idle in an early round | After `straggler_timeout`. If half of the labs had lost their keys, the audit of the others waited for them, so all were idle and the round waited for its deadline | After the 15 s at which they would stall |
-| When the extension for saturated CPUs ends | Once most updates are resolved. An update whose key came 15 s late was then cut while its approvals were arriving (CPUs at 1/1000 of the normal speed, seed 2) | Once most full nodes give no new verdict |
+| When most labs count as idle in an early round | After `straggler_timeout`. If half of the labs had lost their keys, the audit of the others waited for them, so all were idle and the round waited for its deadline | After the 15 s at which they would stall. 48 early rounds in which f+1 nodes paused or were cut off for 13 to 35 s lost no update under it |
+| When the extension for saturated CPUs ends | Once most updates are resolved. An update whose key came 15 s late was then cut while its approvals were arriving (CPUs at 1/1000 of the normal speed, seed 2) | Once most full nodes give no new verdict, [within a bound](bugs/bug-last-updates-prolong-an-overloaded-round.md) |
 
 Two later seeds found gaps. A third of the labs dripped, which kept the audit from approving any update, so a hold that counted only while most were resolved never did.
 And nodes that restarted after another had cut waited 15 s for an update that a quorum had refused.
@@ -53,5 +53,5 @@ A withheld piece first cost 7.7 s instead of under 5 s: its holders kept back th
 
 - A lab that is down for over 3 s after the closing loses its update. 0.4.0 waited 5.25 s, and longer for a resumed upload.
 - A drip holds its first round for the whole grace period: 45.6 s, where 0.4.0 took under 9.8 s. The next rounds take 1.4 s.
-- A faulty full node that reports progress can hold a round for the grace period if some awaited update has stalled. No adversary of the simulator does that yet.
+- A faulty full node that reports progress can hold a round for the grace period if some awaited update has stalled. The lab then [gets a backoff](bugs/bug-false-progress-holds-rounds-without-a-backoff.md).
 - That faulty receivers cause no backoff is tested and not proven. Every simulated scenario fails if a connected honest lab gets one.

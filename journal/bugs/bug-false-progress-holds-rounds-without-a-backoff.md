@@ -1,6 +1,6 @@
 # False progress reports hold rounds for a disputed update, without a backoff
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the delivery, by reading the rule and then in the simulator.
 
@@ -12,4 +12,9 @@ No honest update is lost and promise 4 holds, but no backoff starts. With a with
 **Rejected, without a measurement.** Ignoring the reports at such a node would let f refusals and one honest one end a slow upload that has resumed.
 Counting that time for every update that is not accepted would give honest labs a backoff when some holders are overloaded.
 
-**Test.** `TestFalseProgressHoldsAtMostOneRoundOfFive` is an expected failure.
+Ignoring them once every stripe is stored or endorsed would leave a second way, which is to give the faulty nodes' approvals one by one.
+
+**Fix.** The wait for verdicts counts towards a backoff if the update is not accepted and is contested: so many audits have refused it that the others, without f of them, are no majority.
+Every update that splits the audit is contested, and overload alone contests none. In a backoff, a node that lacks nothing ignores the progress of others.
+
+**Test.** `TestFalseProgressHoldsOnlyTheRoundThatStartsABackoff`.

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 )
 
 // GetGraph returns the DAG, for reading only.
@@ -65,6 +66,16 @@ func (r *Round) CountRefusals(participant genesis.Participant) int {
 		return 0
 	}
 	return r.tally.refusalCounts[participant/64].Get(int(participant % 64))
+}
+
+// IsContested reports whether the audits of so many creators refuse participant's update that the others, without f of them, are
+// too few to approve it.
+func (r *Round) IsContested(participant genesis.Participant) bool {
+	if !r.graph.IsEligible(participant) {
+		return false
+	}
+	otherCount := len(r.followed) - r.tally.auditRefusalCounts[participant/64].Get(int(participant%64))
+	return otherCount-r.config.FaultBound() < voting.GetApprovalThreshold(len(r.followed))
 }
 
 // HasDeclined reports whether creator has refused participant's update without endorsing its piece of stripe.

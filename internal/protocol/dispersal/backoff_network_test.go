@@ -35,7 +35,7 @@ adversary = [{kind = %q, nodes = "1-2"}]
 }
 
 // See journal/bugs/bug-false-progress-holds-rounds-without-a-backoff.md.
-func TestFalseProgressHoldsAtMostOneRoundOfFive(t *testing.T) {
+func TestFalseProgressHoldsOnlyTheRoundThatStartsABackoff(t *testing.T) {
 	const text = `
 seed = 7
 labs = 11
@@ -46,15 +46,33 @@ publish = [{advised = true}]
 link = [{upload_mbit = 100, download_mbit = 100, round_trip = "60ms"}]
 adversary = [{kind = "censor", nodes = "1,3", factor = 1, victims = "10"}, {kind = "borderline", nodes = "10"}]
 `
-	knownbug.ExpectFailure(t, "[2-5] rounds are held", func(t *testing.T) {
-		heldCount := 0
-		for _, round := range simulateScenario(t, 5, text).Rounds {
-			if round.DeadlineToDecisionSeconds.Max > 40 {
-				heldCount++
-			}
+	for _, round := range simulateScenario(t, 5, text).Rounds[1:] {
+		if seconds := round.DeadlineToDecisionSeconds.Max; seconds > 15 {
+			t.Errorf("round %d is decided %.1f s after its deadline, expected at most 15 s", round.Round, seconds)
 		}
-		if heldCount > 1 {
-			t.Errorf("%d rounds are held for over 40 s, expected at most 1", heldCount)
+	}
+}
+
+// The transfer takes minutes, so substitutes start far over 15 s apart. See journal/bugs/bug-early-round-ends-before-substitutes-start.md.
+func TestCensorsCostNoUpdateInAnEarlyRoundWithALongTransfer(t *testing.T) {
+	const text = `
+seed = 2
+labs = 15
+full_nodes = 7
+holder_order = true
+genesis = {round_period = "1h"}
+model = {parameters = 4_000_000, trainer = "synthetic"}
+publish = [{median = "1s"}]
+link = [{upload_mbit = 0.5, download_mbit = 0.5, round_trip = "100ms"}]
+adversary = [{kind = "censor", nodes = "0-1", victims = "7-9"}]
+`
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	// These links are too slow for promise 4.
+	for _, violation := range simulateScenario(t, 1, text).Violations {
+		if violation.Promise != 4 {
+			t.Errorf("%+v, expected no violation", violation)
 		}
-	})
+	}
 }

@@ -48,6 +48,7 @@ type fakeConsensus struct {
 func (c *fakeConsensus) GetTimely() lattice.Bits                { return c.timely }
 func (c *fakeConsensus) GetResolved() lattice.Bits              { return c.resolved }
 func (c *fakeConsensus) CountApprovals(genesis.Participant) int { return c.approvalCount }
+func (c *fakeConsensus) IsContested(genesis.Participant) bool   { return false }
 func (c *fakeConsensus) CountRefusals(genesis.Participant) int  { return len(c.refusers) }
 func (c *fakeConsensus) HasDeclined(creator genesis.Creator, _ genesis.Participant, _ int) bool {
 	return slices.Contains(c.refusers, creator)

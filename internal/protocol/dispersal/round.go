@@ -32,6 +32,7 @@ type Consensus interface {
 	SetAuditLoad(inputs lattice.Bits, latency time.Duration)
 	CountApprovals(participant genesis.Participant) int
 	CountRefusals(participant genesis.Participant) int
+	IsContested(participant genesis.Participant) bool
 	HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool
 	GetEnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator genesis.Creator) int

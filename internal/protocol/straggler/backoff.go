@@ -36,6 +36,15 @@ type Outcome struct {
 	TimelyCount   int
 	IsAccepted    func(genesis.Participant) bool
 	CountRefusals func(genesis.Participant) int
+	// IsContested reports whether so many audits have refused an update that the correct nodes alone may not approve it.
+	IsContested func(genesis.Participant) bool
+}
+
+// hasHeld reports whether participant's update has exceeded Rule.MaxHoldTime. Overloaded nodes can delay the verdicts on any
+// update, so the wait for those counts only against one that is contested and has not been accepted.
+func (r *Round) hasHeld(participant genesis.Participant, outcome Outcome) bool {
+	w := r.waits[participant]
+	return w.heldFor > r.MaxHoldTime || w.heldFor+w.undecidedFor > r.MaxHoldTime && !outcome.IsAccepted(participant) && outcome.IsContested(participant)
 }
 
 // AddRound takes a finished round. If over two fifths of its timely updates have held it or are left unresolved, the cause is more
@@ -52,7 +61,7 @@ func (h History) AddRound(round *Round, outcome Outcome) {
 		isMiss := w.state != Arriving && !outcome.IsAccepted(participant) && outcome.CountRefusals(participant) >= round.Quorum
 		switch {
 		case w.isInBackoff:
-		case isMiss || w.heldFor > round.MaxHoldTime:
+		case isMiss || round.hasHeld(participant, outcome):
 			offenders = append(offenders, participant)
 		case w.supply != SupplyNone && !outcome.IsAccepted(participant):
 			unresolvedCount++
@@ -64,7 +73,7 @@ func (h History) AddRound(round *Round, outcome Outcome) {
 	for _, participant := range offenders {
 		next := h[participant]
 		switch {
-		case round.waits[participant].heldFor > round.MaxHoldTime:
+		case round.hasHeld(participant, outcome):
 			next.holds = next.holds.Escalate(outcome.Number, maxBackoffRounds, 1)
 		case next.hasMissed:
 			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffRounds, 1)

@@ -68,8 +68,9 @@ type wait struct {
 	hasProgressed bool
 	// idleFor is the time since the last progress, without that of SupplyQueued.
 	idleFor time.Duration
-	// heldFor is the time of SupplyLacking after the deadline, while the node had most labs' updates.
-	heldFor time.Duration
+	// heldFor is the time of SupplyLacking after the deadline, while the node had most labs' updates. undecidedFor is that
+	// of SupplyComplete and SupplyDisputed.
+	heldFor, undecidedFor time.Duration
 }
 
 // Round holds the waits of one round. The caller may change Rule between calls.
@@ -118,8 +119,10 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	}
 	for index, supply := range supplies {
 		w := &r.waits[index]
+		// In a backoff only the node's own download counts as progress, because faulty nodes can feign that of others.
+		hasProgressed := w.hasProgressed && (!w.isInBackoff || supply == SupplyLacking || supply == SupplyQueued)
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
-		if w.hasProgressed || w.supply == SupplyComplete && supply != SupplyComplete {
+		if hasProgressed || w.supply == SupplyComplete && supply != SupplyComplete {
 			w.idleFor = 0
 		} else if supply != SupplyQueued && supply != SupplyNone {
 			w.idleFor += interval
@@ -136,8 +139,13 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	}
 	for index := range r.waits {
 		w := &r.waits[index]
-		if w.supply == SupplyLacking && isPastDeadline && !r.IsSaturated && 2*incompleteCount <= r.LabCount {
-			w.heldFor += interval
+		if isPastDeadline && !r.IsSaturated && 2*incompleteCount <= r.LabCount {
+			switch w.supply {
+			case SupplyLacking:
+				w.heldFor += interval
+			case SupplyComplete, SupplyDisputed:
+				w.undecidedFor += interval
+			}
 		}
 		switch isStalled := r.minorityFor >= r.Timeout && w.idleFor >= r.getTimeout(w, isPastDeadline); {
 		case w.state == Abandoned || w.supply == SupplyNone:

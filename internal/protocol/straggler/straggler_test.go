@@ -13,16 +13,16 @@ import (
 var testRule = Rule{Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second, LabCount: 5, Quorum: 3}
 
 // runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
-// supplies of one update: . none, q queued, l lacking, c complete, d disputed, and p for lacking with progress. The deadline
-// passes after deadlineSeconds, and a quorum has refused whatever the node has.
+// supplies of one update: . none, q queued, l lacking, c complete, d disputed, and p and C for lacking and complete with progress. The
+// deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
 func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []string {
 	states, refused := make([]string, len(timelines)), map[genesis.Participant]int{}
 	for second := range timelines[0] {
 		supplies := make([]Supply, round.LabCount)
 		var unresolved []genesis.Participant
 		for index, timeline := range timelines {
-			if supplies[index] = Supply(strings.IndexByte(".qlcd", timeline[second])); timeline[second] == 'p' {
-				supplies[index] = SupplyLacking
+			if supplies[index] = Supply(strings.IndexByte(".qlcd", timeline[second])); timeline[second] == 'p' || timeline[second] == 'C' {
+				supplies[index] = map[byte]Supply{'p': SupplyLacking, 'C': SupplyComplete}[timeline[second]]
 				round.AddProgress(genesis.Participant(index))
 			}
 			if supplies[index] != SupplyNone {
@@ -61,6 +61,8 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "most labs are idle", timelines: "llllllll llllllll llll....", expected: "AAAAAASX AAAAAASX AAAAAAAA"},
 		{name: "backoff", timelines: "ll", expected: "SX", isInBackoff: true},
 		{name: "backoff before the deadline", timelines: "llpllll", expected: "AAAAASX", deadlineSeconds: 9, isInBackoff: true},
+		{name: "the progress of others counts", timelines: "CCCCCC", expected: "AAAAAA"},
+		{name: "the progress of others does not count in a backoff", timelines: "CCCC", expected: "AASX", isInBackoff: true},
 		{name: "an update in backoff counts once it has arrived", timelines: "lqcccc", expected: "SRRXXX", isInBackoff: true},
 	} {
 		round := NewRound(testRule, testRule.LabCount)
@@ -97,6 +99,28 @@ func TestUpdateThatAQuorumHasRefusedGetsNoLongTimeout(t *testing.T) {
 
 func countQuorum(genesis.Participant) int { return testRule.Quorum }
 
+func isNever(genesis.Participant) bool { return false }
+
+func TestLongWaitForVerdictsCountsOnlyAgainstAContestedUpdateThatIsNotAccepted(t *testing.T) {
+	for _, test := range []struct {
+		timeline                string
+		isAccepted, isContested bool
+		expectedCount           int
+	}{
+		{"CCCCCCCCC", false, true, 1}, {"ppppCCCCC", false, true, 1}, {"qCCCCCCCC", false, true, 0},
+		{"CCCCCCCCC", true, true, 0}, {"CCCCCCCCC", false, false, 0},
+	} {
+		history, round := History{}, NewRound(testRule, testRule.LabCount)
+		runTimelines(round, 0, test.timeline)
+		history.AddRound(round, Outcome{
+			1, timelyCount, func(genesis.Participant) bool { return test.isAccepted }, countQuorum, func(genesis.Participant) bool { return test.isContested },
+		})
+		if labs := history.ListLabsInBackoff(2); len(labs) != test.expectedCount {
+			t.Errorf("%+v: labs %v are in a backoff", test, labs)
+		}
+	}
+}
+
 func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 	const stall, drip, prompt = "llll......", "ppppppppp.", "q........."
 	for _, test := range []struct {
@@ -127,7 +151,7 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 				awaitedRounds = append(awaitedRounds, number)
 			}
 			runTimelines(round, 0, slices.Repeat([]string{timeline}, test.offenderCount)...)
-			history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return timeline != stall }, countQuorum})
+			history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return timeline != stall }, countQuorum, isNever})
 		}
 		if !slices.Equal(awaitedRounds, test.awaitedRounds) && (test.awaitedRounds != nil || len(awaitedRounds) != 400) {
 			t.Errorf("%s: lab 0 is awaited in rounds %v, expected %v", test.name, awaitedRounds, test.awaitedRounds)
@@ -140,7 +164,7 @@ func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
 	for number := range uint64(3) {
 		round := NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, "lll")
-		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return false }, func(genesis.Participant) int { return testRule.Quorum - 1 }})
+		history.AddRound(round, Outcome{number, timelyCount, isNever, func(genesis.Participant) int { return testRule.Quorum - 1 }, isNever})
 	}
 	if labs := history.ListLabsInBackoff(3); len(labs) > 0 {
 		t.Errorf("labs %v are in a backoff, expected none", labs)
@@ -152,7 +176,7 @@ func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 	for index, expectedCount := range []int{0, 1, 0, 0} {
 		number, round := uint64(index+1), NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, "llll")
-		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return number == 3 }, countQuorum})
+		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return number == 3 }, countQuorum, isNever})
 		if labs := history.ListLabsInBackoff(number + 1); len(labs) != expectedCount {
 			t.Errorf("after round %d labs %v are in a backoff, expected %d", number, labs, expectedCount)
 		}

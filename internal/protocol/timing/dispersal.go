@@ -54,6 +54,12 @@ func (s Schedule) StragglerTimeout() time.Duration {
 // LongStragglerTimeout replaces a shorter StragglerTimeout before the deadline, and if the node lacks nothing of the update: 15 s.
 const LongStragglerTimeout = MaxGrace / 3
 
+// GetLongStragglerTimeout returns LongStragglerTimeout, or the time in which substitutes that start one holderTimeout apart
+// reach every rank. That is longer only before the deadline of an early round with a long transfer.
+func GetLongStragglerTimeout(holderTimeout time.Duration) time.Duration {
+	return max(LongStragglerTimeout, 8*holderTimeout)
+}
+
 // MaxHoldTime is the time for which an update may hold a round after the deadline without starting a backoff: 11.25 s.
 func (s Schedule) MaxHoldTime() time.Duration { return max(s.Grace()/4, 2*s.FallbackTimeout) }
 
