@@ -8,8 +8,8 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// maxBackoffRounds is the longest backoff, which follows those of 4 and 32 rounds.
-const maxBackoffRounds = 256
+// maxBackoffCycles is the longest backoff, which follows those of 4 and 32 cycles.
+const maxBackoffCycles = 256
 
 // History holds the labs that a node does not await because of their earlier rounds. It is local policy, and ends with the process.
 type History map[genesis.Participant]record
@@ -74,9 +74,9 @@ func (h History) AddRound(round *Round, outcome Outcome) {
 		next := h[participant]
 		switch {
 		case round.hasHeld(participant, outcome):
-			next.holds = next.holds.Escalate(outcome.Number, maxBackoffRounds, 1)
+			next.holds = next.holds.Escalate(outcome.Number, maxBackoffCycles*uint64(round.FragmentCount), round.FragmentCount)
 		case next.hasMissed:
-			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffRounds, 1)
+			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffCycles*uint64(round.FragmentCount), round.FragmentCount)
 		default:
 			next.hasMissed = true
 		}

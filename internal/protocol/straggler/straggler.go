@@ -54,6 +54,8 @@ type Rule struct {
 	// MaxHoldTime is the time for which an update may hold a round with SupplyLacking without starting a backoff.
 	MaxHoldTime      time.Duration
 	LabCount, Quorum int
+	// FragmentCount is the number of rounds in a cycle.
+	FragmentCount int
 	// IsSaturated says that the node's CPU lags. That delays keys and offers, so the time counts towards no MaxHoldTime.
 	IsSaturated bool
 }

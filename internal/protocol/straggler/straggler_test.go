@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/mutant"
 )
 
-var testRule = Rule{Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second, LabCount: 5, Quorum: 3}
+var testRule = Rule{Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second, LabCount: 5, Quorum: 3, FragmentCount: 1}
 
 // runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
 // supplies of one update: . none, q queued, l lacking, c complete, d disputed, and p and C for lacking and complete with progress. The
@@ -126,22 +126,24 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		// The first offenderCount labs follow timelines in turn, and only a stall is not accepted.
-		timelines     []string
-		offenderCount int
+		timelines                    []string
+		offenderCount, fragmentCount int
 		// awaitedRounds are those up to 400 in which lab 0 is awaited, or nil for all.
 		awaitedRounds []uint64
 	}{
-		{"stalls", []string{stall}, 2, []uint64{1, 2, 7, 40, 297}},
-		{"drips that are accepted", []string{drip}, 1, []uint64{1, 6, 39, 296}},
-		{"an accept ends no backoff of a drip", []string{drip, prompt}, 1, []uint64{1, 6, 7, 40, 41, 298, 299}},
-		{"single stalls", []string{stall, prompt}, 1, nil},
-		{"over two fifths of the timely updates", []string{stall}, 3, nil},
+		{"stalls", []string{stall}, 2, 1, []uint64{1, 2, 7, 40, 297}},
+		{"drips that are accepted", []string{drip}, 1, 1, []uint64{1, 6, 39, 296}},
+		{"drips of four fragments", []string{drip}, 1, 4, []uint64{1, 18, 147}},
+		{"stalls of four fragments", []string{stall}, 1, 4, []uint64{1, 2, 19, 148}},
+		{"an accept ends no backoff of a drip", []string{drip, prompt}, 1, 1, []uint64{1, 6, 7, 40, 41, 298, 299}},
+		{"single stalls", []string{stall, prompt}, 1, 1, nil},
+		{"over two fifths of the timely updates", []string{stall}, 3, 1, nil},
 	} {
 		history := History{}
 		var awaitedRounds []uint64
 		for number := uint64(1); number <= 400; number++ {
 			rule := testRule
-			rule.LabCount = 30
+			rule.LabCount, rule.FragmentCount = 30, test.fragmentCount
 			round, timeline := NewRound(rule, rule.LabCount), test.timelines[int(number-1)%len(test.timelines)]
 			labs := history.ListLabsInBackoff(number)
 			for _, lab := range labs {
