@@ -49,6 +49,9 @@ const (
 // MaxStripes bounds Settings.Stripes, so that a set of stripes fits a uint64.
 const MaxStripes = 64
 
+// MaxPeriod bounds Settings.RoundPeriod.
+const MaxPeriod = 24 * time.Hour
+
 // Settings are the protocol parameters on which all nodes must agree.
 type Settings struct {
 	// ProtocolVersion selects the signed and hashed layouts. An amendment can raise it.
@@ -145,7 +148,7 @@ func (s Settings) Validate() error {
 		checkRange("update_bits", s.UpdateBits, 1, 3),
 		resultBitsError,
 		checkRange("fragment_count", s.GetFragmentCount(), 1, MaxFragmentCount),
-		checkRange("round_period", s.Period(), 100*time.Millisecond, 24*time.Hour),
+		checkRange("round_period", s.Period(), 100*time.Millisecond, MaxPeriod),
 		checkRange("straggler_timeout", s.GetStragglerTimeout(0), 100*time.Millisecond, 24*time.Hour),
 		checkRange("ban_rounds", s.BanRounds, 0, 1<<32),
 		checkRange("stripes", s.Stripes, 0, MaxStripes),
