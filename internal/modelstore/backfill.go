@@ -102,9 +102,9 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 		if !errors.Is(err, ErrUnavailable) { // A peer also charges a download that the node then fails to store.
 			b.budget.Charge(now, limit, cost)
 		}
-		if err == nil && id.kind == Checkpoint && id.round < aggregation.GetOldestServedCheckpoint(b.round) {
+		if err == nil && id.kind == Checkpoint && id.round < aggregation.GetOldestServedCheckpoint(s.history.GetConfig(0), b.round) {
 			// The checkpoint may displace another.
-			err = s.pruneFiles(aggregation.RoundDownToCheckpoint(s.options.Chain.GetHead().CertifiedRound))
+			err = s.pruneFiles(aggregation.RoundDownToCheckpoint(s.history.GetConfig(0), s.options.Chain.GetHead().CertifiedRound))
 		}
 		if err != nil {
 			s.options.Logger.Debug("fetch a missing model file", "file", id, "error", err)
@@ -156,8 +156,8 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 	if err != nil {
 		return nil
 	}
-	base, checkpointRound := aggregation.GetOldestServedCheckpoint(round), aggregation.RoundDownToCheckpoint(round)
-	firstRecentRound := aggregation.RoundDownToCheckpoint(checkpointRound - min(checkpointRound, s.getRecentCount(round)))
+	base, checkpointRound := aggregation.GetOldestServedCheckpoint(s.history.GetConfig(0), round), aggregation.RoundDownToCheckpoint(s.history.GetConfig(0), round)
+	firstRecentRound := aggregation.RoundDownToCheckpoint(s.history.GetConfig(0), checkpointRound-min(checkpointRound, s.getRecentCount(round)))
 	// The checkpoint of a rollback or a skip can be a later base, and pruneFiles treats all before it as old.
 	firstRecentRound = max(firstRecentRound, s.findRecentBase(stored, checkpointRound))
 	pauses := s.history.listPauses(checkpointRound)
@@ -181,7 +181,7 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 			missing = append(missing, fileID{Aggregate, recent})
 		}
 		// A rollback or a skip has a checkpoint in place of an aggregate.
-		if recent%aggregation.CheckpointInterval == 0 || aggregate.Root.IsZero() {
+		if recent%aggregation.CheckpointCycles == 0 || aggregate.Root.IsZero() {
 			missing = append(missing, fileID{Checkpoint, recent})
 		}
 	}
@@ -194,7 +194,7 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 func (s *Store) listMissingOfLastInterval(firstRound, lastRound uint64) (missing []fileID) {
 	nextHasAggregate := false
 	for round := lastRound; round >= max(firstRound, 1); round-- {
-		hasAggregate, isIntervalStart := s.files.Exists(Aggregate, round), round%aggregation.CheckpointInterval == 0
+		hasAggregate, isIntervalStart := s.files.Exists(Aggregate, round), round%aggregation.CheckpointCycles == 0
 		isAggregateStored := hasAggregate
 		if !isAggregateStored {
 			aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round})
@@ -221,7 +221,7 @@ func listRetainableCheckpoints(base uint64, pauses pauses) (checkpoints []uint64
 		endRounds = append(endRounds, min(pause.firstRound, base))
 	}
 	for _, endRound := range endRounds {
-		for interval := uint64(aggregation.CheckpointInterval); interval < endRound; interval *= 2 {
+		for interval := uint64(aggregation.CheckpointCycles); interval < endRound; interval *= 2 {
 			newest := (endRound - 1) / interval * interval
 			for index := range min(maxRelativeAge, newest/interval) {
 				checkpoints = append(checkpoints, newest-index*interval)

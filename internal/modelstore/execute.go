@@ -26,7 +26,7 @@ import (
 // maxConcurrentParts lets the next part use the cores that the last tiles and the serial steps of one leave idle.
 const maxConcurrentParts = 2
 
-var errCheckpointNotStored = errors.New("the checkpoint is not stored")
+var errCheckpointNotStored = &aggregation.MissingFragmentsError{Indexes: []int{0}}
 
 // Execute starts jobs and does not block. Acquire returns the model of jobs.Finalized afterwards.
 func (s *Store) Execute(jobs *aggregation.Jobs) {
@@ -56,7 +56,7 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 		s.startModelJob(job.Round, parts, func() (*model.State, error) { return s.stepModel(job, parts) })
 	}
 	if job := jobs.Load; job != nil {
-		downloaded, release := s.useBlobs(job.Checkpoint)
+		downloaded, release := s.useBlobs(job.Source.GetCheckpoint(0))
 		s.startModelJob(job.Round, nil, func() (*model.State, error) {
 			defer release()
 			return s.loadModel(job, downloaded)
@@ -240,7 +240,7 @@ func (s *Store) startModelJob(round uint64, parts [][]byte, compute func() (*mod
 		}
 		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
 			s.candidate = state
-			machine.HandleModel(now, hash, standings, err)
+			machine.HandleModel(now, genesis.NewFragmentHashes(hash), standings, err)
 		})
 	})
 }
@@ -283,7 +283,7 @@ func (s *Store) applyRound(state *model.State, round uint64, table certificate.T
 
 // loadModel takes the checkpoint of job from memory, or else from downloaded if that has it, or else from the disk.
 func (s *Store) loadModel(job *aggregation.Load, downloaded []*heldBlob) (state *model.State, err error) {
-	source := job.Checkpoint
+	source := job.Source.GetCheckpoint(0)
 	stored := &storedModel{store: s, mustRepair: true}
 	defer stored.close()
 	if s.current.HasHash(source.Root) {

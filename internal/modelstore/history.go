@@ -19,7 +19,7 @@ func (h History) GetConfig(round uint64) *genesis.Config { return h.Chain.GetHea
 // GetModel returns the certified model statement of round.
 func (h History) GetModel(round uint64) (certificate.ModelStatement, error) {
 	if round == 0 {
-		return certificate.ModelStatement{ModelHash: h.GetConfig(0).Model.InitialHash}, nil
+		return aggregation.GetInitialStatement(h.GetConfig(0)), nil
 	}
 	certified, err := h.Chain.GetArchive().GetModel(round)
 	if err != nil {

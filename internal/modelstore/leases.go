@@ -18,7 +18,7 @@ type leases struct {
 
 // renewLease says that a chunk of blobRound was served when certifiedRound was the node's last.
 func (l *leases) renewLease(blobRound, certifiedRound uint64) {
-	if blobRound == 0 || blobRound+aggregation.CheckpointInterval > certifiedRound || blobRound+aggregation.MaxCatchUpRounds < certifiedRound {
+	if blobRound == 0 || blobRound+aggregation.CheckpointCycles > certifiedRound || blobRound+aggregation.MaxCatchUpCycles < certifiedRound {
 		return
 	}
 	l.mutex.Lock()
@@ -34,7 +34,7 @@ func (l *leases) listLeasedRounds(round uint64) []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.servedRounds, func(blobRound, servedRound uint64) bool {
-		return servedRound+aggregation.ServedRounds <= round || blobRound+aggregation.MaxCatchUpRounds < round
+		return servedRound+aggregation.ServedCycles <= round || blobRound+aggregation.MaxCatchUpCycles < round
 	})
 	return slices.Collect(maps.Keys(l.servedRounds))
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
@@ -99,7 +100,7 @@ func (s *Store) replayStoredRounds(state *model.State, round uint64) (*aggregati
 		}
 	}
 	s.current.Put(round, state)
-	return &aggregation.Model{Round: round, Hash: state.GetHash()}, s.checkModelHash(state, round)
+	return new(aggregation.NewModel(round, genesis.NewFragmentHashes(state.GetHash()))), s.checkModelHash(state, round)
 }
 
 func (s *Store) checkModelHash(state *model.State, round uint64) error {

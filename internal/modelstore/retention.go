@@ -48,7 +48,7 @@ func (s *Store) getCheckpointInterval(round uint64) uint64 {
 	if s.isLightNode(round) {
 		return lightCheckpointInterval
 	}
-	return aggregation.CheckpointInterval
+	return aggregation.CheckpointCycles
 }
 
 // storeCheckpoint makes state durable, and then prunes the files that it supersedes.
@@ -62,18 +62,18 @@ func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 	}
 	s.scrubNextFile()
 	// An aggregate is kept for too few rounds to get a turn, so each is checked once.
-	for age := range min(round, aggregation.CheckpointInterval) {
+	for age := range min(round, aggregation.CheckpointCycles) {
 		s.suspectFile(fileID{Aggregate, round - age})
 	}
 }
 
 // getRecentCount returns the number of rounds before round whose models are kept.
 func (s *Store) getRecentCount(round uint64) uint64 {
-	count := cmp.Or(s.options.Retention.ModelRounds, aggregation.ServedRounds)
+	count := cmp.Or(s.options.Retention.ModelRounds, aggregation.ServedCycles)
 	if s.isLightNode(round) {
 		return count
 	}
-	return max(count, aggregation.ServedRounds)
+	return max(count, aggregation.ServedCycles)
 }
 
 // findRecentBase returns the one of the ascending checkpoints from which the recent models up to round follow, or 0.
@@ -194,10 +194,10 @@ func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
 	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config, config.FirstRound).Size, int64(lightCheckpointInterval), 0
 	if isFull {
 		// pruneCheckpoints keeps two checkpoints for each doubling of the age.
-		doublingCount := bits.Len64(estimatedRoundCount / aggregation.CheckpointInterval)
-		interval, oldCount = aggregation.CheckpointInterval, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
+		doublingCount := bits.Len64(estimatedRoundCount / aggregation.CheckpointCycles)
+		interval, oldCount = aggregation.CheckpointCycles, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
 	}
 	// A new checkpoint is durable before the oldest recent one is deleted. Round 0 adds another.
-	recentRounds := aggregation.ServedRounds + interval
+	recentRounds := aggregation.ServedCycles + interval
 	return (recentRounds/interval+2+int64(oldCount))*checkpointBytes + recentRounds*GetAggregateSize(config)
 }

@@ -15,7 +15,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 	const weekRounds, defaultCount = 7 * 24 * 30, defaultCheckpointGigabytes * 1_000_000_000 / 321_000_000
 	for _, maxCount := range []int{defaultCount, 5, 0} {
 		var kept []uint64
-		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
+		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointCycles {
 			kept = pruneCheckpoints(append(kept, round-12), round, nil, maxCount)
 			slices.Sort(kept)
 			if len(kept) > maxCount {
@@ -40,7 +40,7 @@ func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
 	maxCount := Retention{}.getMaxOldCount(8 * genesis.MaxFragmentParameters)
 	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
 		var kept []uint64
-		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
+		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointCycles {
 			kept = pruneCheckpoints(append(kept, round-12), round, nil, maxCount)
 			slices.Sort(kept)
 			if len(kept) == 0 || 4*(round-kept[0]) < min(round, weekRounds) {
@@ -66,11 +66,11 @@ func listPausesUntil(all pauses, round uint64) (begun pauses) {
 func TestBackfillCandidatesIncludeEveryRetainedCheckpoint(t *testing.T) {
 	for _, all := range []pauses{nil, {{9001, 9003}, {4100, 8000}, {1023, 1090}, {1, 30}}} {
 		var kept []uint64
-		for round := uint64(16); round < 20_000; round += aggregation.CheckpointInterval {
+		for round := uint64(16); round < 20_000; round += aggregation.CheckpointCycles {
 			pauses := listPausesUntil(all, round)
 			kept = pruneCheckpoints(append(kept, round-12), round, pauses, math.MaxInt)
 			slices.Sort(kept)
-			candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(round), pauses)
+			candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(&genesis.Config{}, round), pauses)
 			if actual := slices.Sorted(slices.Values(pruneCheckpoints(candidates, round, pauses, math.MaxInt))); !slices.Equal(actual, kept) {
 				t.Fatalf("with pauses %v, round %d fetches checkpoints %v, expected %v", all, round, actual, kept)
 			}
@@ -82,7 +82,7 @@ func TestPauseDeletesNoEarlierCheckpoint(t *testing.T) {
 	const lastTrainedRound = 1000
 	for _, maxCount := range []int{minDefaultCheckpoints, math.MaxInt} {
 		var kept, expected []uint64
-		for round := uint64(16); round < 20_000; round += aggregation.CheckpointInterval {
+		for round := uint64(16); round < 20_000; round += aggregation.CheckpointCycles {
 			if round-12 <= lastTrainedRound-12 || round-12 > lastTrainedRound { // A modelWindow keeps the others.
 				kept = append(kept, round-12)
 			}

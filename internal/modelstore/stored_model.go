@@ -27,8 +27,8 @@ type storedModel struct {
 func (m *storedModel) open(ctx context.Context, round uint64) error {
 	s := m.store
 	file, damaged := m.openFirst(round, checkpointKinds...)
-	isServed := round == 0 || round >= aggregation.GetOldestServedCheckpoint(s.options.Chain.GetHead().CertifiedRound)
-	if file == nil && (s.files.Exists(Aggregate, round) || (isServed && round%aggregation.CheckpointInterval != 0)) {
+	isServed := round == 0 || round >= aggregation.GetOldestServedCheckpoint(s.history.GetConfig(0), s.options.Chain.GetHead().CertifiedRound)
+	if file == nil && (s.files.Exists(Aggregate, round) || (isServed && round%aggregation.CheckpointCycles != 0)) {
 		if err := m.replayRound(ctx, round); !errors.Is(err, ErrPruned) {
 			return err
 		}

@@ -108,18 +108,18 @@ func TestCorruptModelFilesAreFetchedAgain(t *testing.T) {
 func TestCheckpointLostInACrashOnAllNodesIsRebuiltForJoiners(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
-		for round := range uint64(aggregation.CheckpointInterval + 1) {
+		for round := range uint64(aggregation.CheckpointCycles + 1) {
 			w.RunRound(round + 1)
 		}
 		for _, lab := range w.Labs {
 			lab.Kill()
-			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, aggregation.CheckpointInterval)))
+			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, aggregation.CheckpointCycles)))
 		}
 		w.Labs[4].Disk = memoryfs.New()
 		for _, lab := range w.Labs {
 			lab.Start()
 		}
-		w.WaitForRound(aggregation.CheckpointInterval + 1)
+		w.WaitForRound(aggregation.CheckpointCycles + 1)
 	})
 }
 
@@ -175,7 +175,7 @@ func storeSkippedRounds(w *nodetest.Network, labs []*nodetest.Lab, roundCount ui
 		chains = append(chains, nodetest.Must(chain.Open(lab.Disk, w.Config)))
 		defer chains[len(chains)-1].Close()
 		initial := nodetest.Must(store.ReadFile(w.Labs[0].Disk, modelstore.FormatName(modelstore.Checkpoint, 0)))
-		for age := range uint64(2 * aggregation.ServedRounds) {
+		for age := range uint64(2 * aggregation.ServedCycles) {
 			w.Require(nodetest.Must(modelstore.OpenFiles(lab.Disk)).Write(modelstore.Checkpoint, roundCount-age, initial))
 		}
 	}

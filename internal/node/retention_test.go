@@ -179,12 +179,12 @@ func TestRetentionWaitsForAPeerThatFetchesACheckpoint(t *testing.T) {
 		lab, models := w.Labs[0], startWithBlobServer(w)
 		runRounds(w, 1, checkpointRound)
 		request := blob.EncodeRequest(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: checkpointRound, Root: lab.GetStatus().ModelHash}, 0)
-		for round := uint64(2 * checkpointRound); round <= checkpointRound+aggregation.MaxCatchUpRounds+checkpointRound; round += checkpointRound {
+		for round := uint64(2 * checkpointRound); round <= checkpointRound+aggregation.MaxCatchUpCycles+checkpointRound; round += checkpointRound {
 			runRounds(w, round-checkpointRound+1, round)
 			time.Sleep(10 * time.Second)
 			_, err := models.ServeChunk(w.Context, 1, request)
 			hasAggregate := store.HasFile(lab.Disk, modelstore.FormatName(modelstore.Aggregate, checkpointRound+1))
-			if isExpected := round <= checkpointRound+aggregation.MaxCatchUpRounds; (err == nil) != isExpected || hasAggregate != isExpected {
+			if isExpected := round <= checkpointRound+aggregation.MaxCatchUpCycles; (err == nil) != isExpected || hasAggregate != isExpected {
 				t.Fatalf("in round %d the checkpoint gives error %v, and hasAggregate is %t", round, err, hasAggregate)
 			}
 		}
@@ -210,8 +210,8 @@ func TestRetentionKeepsEveryLeasedCheckpoint(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		models := startWithBlobServer(w)
 		runRounds(w, 1, 12)
-		for round := uint64(16); round <= 32; round += aggregation.CheckpointInterval {
-			runRounds(w, round-aggregation.CheckpointInterval+1, round)
+		for round := uint64(16); round <= 32; round += aggregation.CheckpointCycles {
+			runRounds(w, round-aggregation.CheckpointCycles+1, round)
 			time.Sleep(10 * time.Second)
 			for _, checkpointRound := range []uint64{8, 12} {
 				if err := requestCheckpointChunk(w, models, checkpointRound); err != nil {

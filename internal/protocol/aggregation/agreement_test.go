@@ -22,7 +22,7 @@ func (n *testNode) addSkipMessage(delay time.Duration, message skipMessage, crea
 func (n *testNode) restartInRound(delay time.Duration) {
 	c, notes, decision := n.cluster, n.notes, n.decision
 	neighbors := append([]*testNode{}, n.neighbors...)
-	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.start(new(c.getModel(0)))
 	n.notes = notes
 	for _, neighbor := range neighbors {
 		n.connect(neighbor)

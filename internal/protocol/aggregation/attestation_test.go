@@ -106,7 +106,7 @@ func TestRestartsLeaveCapacityToAttestTheDecidedTable(t *testing.T) {
 	decision := certificate.NewFirstRoundContext(c.config).NewDecision(c.newTable(4), "", signing.Hash{})
 	var storedNotes []gossip.Note
 	for range 2 * maxSpeculativeNotes {
-		n.start(&Model{Hash: c.config.Model.InitialHash})
+		n.start(new(c.getModel(0)))
 		n.input(0, func() {
 			n.OpenRound(c.Now(), c.config, 1, c.layout)
 			n.AddNotes(c.Now(), 1, storedNotes)

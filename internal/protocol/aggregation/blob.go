@@ -10,13 +10,14 @@ import (
 const (
 	// ChunkBytes is the unit in which every blob is hashed and transferred.
 	ChunkBytes = 256 << 10
-	// CheckpointInterval is the distance between the recent rounds whose checkpoint every full node serves.
-	CheckpointInterval = 4
-	// ServedRounds is the number of recent rounds whose aggregate every full node serves.
-	ServedRounds = 8
-	// MaxCatchUpRounds is the age up to which a full node keeps the blobs that a peer is still fetching. A checkpoint has
-	// the size of 16 aggregates, so a link that can follow the rounds at all falls less far behind.
-	MaxCatchUpRounds = 32
+
+	// A cycle is one round per fragment. CheckpointCycles is the distance between the recent checkpoints that every full node serves.
+	CheckpointCycles = 4
+	// ServedCycles is the age up to which every full node serves the aggregates.
+	ServedCycles = 8
+	// MaxCatchUpCycles is the age up to which a full node keeps the blobs that a peer is still fetching. A checkpoint has the
+	// size of the aggregates of 16 cycles, or of 31 with result_bits = 2, so a link that can follow the rounds at all falls less far behind.
+	MaxCatchUpCycles = 32
 )
 
 // BlobKind is the type of a blob's contents. The values are part of the wire format.
@@ -27,14 +28,14 @@ const (
 	BlobPart BlobKind = iota + 1
 	// BlobManifest is the roots of the parts of an aggregate that has several. Its root is the aggregate root.
 	BlobManifest
-	// BlobCheckpoint is the model after a round. Its root is the model hash.
+	// BlobCheckpoint is one fragment of the model after a round. Its root is that fragment's hash.
 	BlobCheckpoint
 )
 
 // Blob identifies a byte string that nodes transfer in chunks, each with a Merkle proof against Root.
 type Blob struct {
 	Kind BlobKind
-	// Index is that of a BlobPart, and otherwise zero.
+	// Index is that of the part or the fragment, and zero for a manifest.
 	Index uint8
 	Round uint64
 	Root  signing.Hash
@@ -85,10 +86,27 @@ func newPart(round uint64, index int, root signing.Hash) Blob {
 	return Blob{Kind: BlobPart, Index: uint8(index), Round: round, Root: root}
 }
 
-// RoundDownToCheckpoint returns the last multiple of CheckpointInterval up to round.
-func RoundDownToCheckpoint(round uint64) uint64 { return round - round%CheckpointInterval }
+// GetCheckpointInterval returns CheckpointCycles in rounds.
+func GetCheckpointInterval(config *genesis.Config) uint64 {
+	return CheckpointCycles * uint64(config.Settings.GetFragmentCount())
+}
+
+// GetServedRounds returns ServedCycles in rounds.
+func GetServedRounds(config *genesis.Config) uint64 {
+	return ServedCycles * uint64(config.Settings.GetFragmentCount())
+}
+
+// GetMaxCatchUpRounds returns MaxCatchUpCycles in rounds.
+func GetMaxCatchUpRounds(config *genesis.Config) uint64 {
+	return MaxCatchUpCycles * uint64(config.Settings.GetFragmentCount())
+}
+
+// RoundDownToCheckpoint returns the last multiple of the checkpoint interval up to round.
+func RoundDownToCheckpoint(config *genesis.Config, round uint64) uint64 {
+	return round - round%GetCheckpointInterval(config)
+}
 
 // GetOldestServedCheckpoint returns the round from which full nodes at certifiedRound can rebuild every model.
-func GetOldestServedCheckpoint(certifiedRound uint64) uint64 {
-	return RoundDownToCheckpoint(certifiedRound - min(certifiedRound, ServedRounds))
+func GetOldestServedCheckpoint(config *genesis.Config, certifiedRound uint64) uint64 {
+	return RoundDownToCheckpoint(config, certifiedRound-min(certifiedRound, GetServedRounds(config)))
 }

@@ -9,12 +9,15 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // signatures holds a round's model signatures.
 type signatures struct {
-	// models has one entry per statement that any full node has signed.
+	// models has one entry per statement that any full node has signed. Like ownStatements, they have no FragmentHashes.
 	models []*certificate.Model
+	// fragmentHashes are those that the notes state for the round's fragment.
+	fragmentHashes []signing.Hash
 	// ownStatements includes those whose note gossip has not reported yet.
 	ownStatements []certificate.ModelStatement
 	// maySignAgain allows one more own statement. Only Recompute and advanceSkip set it.
@@ -30,6 +33,9 @@ func (r *round) addSignature(note gossip.Note) bool {
 	index := slices.IndexFunc(r.models, func(model *certificate.Model) bool { return model.Statement == statement })
 	if index < 0 {
 		index, r.models = len(r.models), append(r.models, &certificate.Model{Statement: statement})
+	}
+	if hash := note.GetFragmentHash(r.config); !slices.Contains(r.fragmentHashes, hash) {
+		r.fragmentHashes = append(r.fragmentHashes, hash)
 	}
 	list := &r.models[index].Certificate.Signatures
 	if !slices.ContainsFunc(*list, func(other certificate.Signature) bool { return other.Signer == note.Creator }) {
@@ -55,17 +61,40 @@ func (m *Machine) advanceCertificate() {
 		r.maySignAgain = false
 		if !slices.Contains(r.ownStatements, statement) {
 			r.ownStatements = append(r.ownStatements, statement)
+			statement.SetFragmentHashes(m.model.Fragments)
 			m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteModel, Body: gossip.EncodeModelNote(statement)})
 		}
 	}
 	quorum := r.config.Quorum()
 	for _, model := range r.models {
-		if len(model.Certificate.Signatures) >= quorum && m.decision != nil && model.Statement.DecisionDigest == statement.DecisionDigest {
+		if len(model.Certificate.Signatures) < quorum || m.decision == nil || model.Statement.DecisionDigest != statement.DecisionDigest {
+			continue
+		}
+		if certified := model.Statement; m.addFragmentHashes(&certified) {
 			r.isCertified = true
-			m.ready.Certificate = &certificate.Model{Statement: model.Statement}
+			m.ready.Certificate = &certificate.Model{Statement: certified}
 			m.ready.Certificate.Certificate.Signatures = slices.Clone(model.Certificate.Signatures[:quorum])
 		}
 	}
+}
+
+// addFragmentHashes completes a signed statement of the open round. A round changes only its own fragment, whose hash the
+// note of every correct signer states, unless it is a rollback. It fails while the archive is damaged.
+func (m *Machine) addFragmentHashes(statement *certificate.ModelStatement) (ok bool) {
+	r := m.round
+	if r.config.Settings.GetFragmentCount() == 1 {
+		return true
+	}
+	if r.rollback != nil && r.rollback.ModelHash == statement.ModelHash {
+		target, ok := m.readRollback()
+		statement.FragmentHashes = target.Fragments
+		return ok
+	}
+	previous, ok := m.readStatement(r.number - 1)
+	return ok && slices.ContainsFunc(r.fragmentHashes, func(hash signing.Hash) bool {
+		statement.FragmentHashes = previous.FragmentHashes.With(r.config.FragmentIndex(r.number), hash)
+		return statement.FragmentHashes.ModelHash() == statement.ModelHash
+	})
 }
 
 // inheritStandings gives statement the previous round's standings, unless its aggregate has any. It fails while the archive is damaged.
@@ -96,7 +125,7 @@ type Status struct {
 	// LackingStripes have no own result, and either too few matching attestations or an attested result that no peer supplies.
 	LackingStripes availability.StripeSet
 	// Rollback is the model that the round returns to, while the node lacks it.
-	Rollback *Model
+	Rollback *genesis.Rollback
 	// Signers have signed the statement with the most signatures. OtherSignerCount full nodes have signed only others.
 	Signers          []genesis.Participant
 	OtherSignerCount int

@@ -63,7 +63,8 @@ type testNode struct {
 	memory, stored map[Blob]bool
 	chunkCounts    map[Blob]int
 	manifests      map[Blob][]signing.Hash
-	modelHash      signing.Hash
+	// heldModel is the finalized one. It has no fragments while a Step modifies it.
+	heldModel Model
 
 	headRound                  uint64
 	finalized                  *Model
@@ -77,14 +78,18 @@ type testNode struct {
 
 // newCluster returns nodes that hold the initial model. Every node is a neighbour of every full node.
 func newCluster(t *testing.T, labCount, fullNodeCount, stripeCount int) *cluster {
+	return newFragmentedCluster(t, labCount, fullNodeCount, stripeCount, 1)
+}
+
+func newFragmentedCluster(t *testing.T, labCount, fullNodeCount, stripeCount, fragmentCount int) *cluster {
 	config := testnetwork.New(labCount, fullNodeCount, func(file *genesis.File) {
-		file.Settings.Stripes, file.Model.InitialHash = stripeCount, signing.Hash{1}
+		file.Settings.Stripes, file.Settings.FragmentCount, file.Model.InitialHash = stripeCount, fragmentCount, signing.Hash{1}
 	}).Config
 	c := &cluster{t: t, config: config, layout: availability.NewLayout(config), signers: map[certificate.ModelStatement]int{}}
-	c.certified = []certificate.ModelStatement{{ModelHash: config.Model.InitialHash}}
+	c.certified = []certificate.ModelStatement{GetInitialStatement(config)}
 	for id := range genesis.Participant(labCount) {
 		n := &testNode{cluster: c, id: id}
-		n.start(&Model{Hash: config.Model.InitialHash})
+		n.start(new(c.getModel(0)))
 		for _, other := range c.nodes[:min(len(c.nodes), fullNodeCount)] {
 			n.connect(other)
 		}
@@ -97,6 +102,10 @@ func (c *cluster) GetConfig(uint64) *genesis.Config { return c.config }
 
 func (c *cluster) GetModel(round uint64) (certificate.ModelStatement, error) {
 	return c.certified[round], nil
+}
+
+func (c *cluster) getModel(round uint64) Model {
+	return NewModel(round, c.certified[round].GetFragmentHashes())
 }
 
 func (c *cluster) GetBlobSize(blob Blob) int64 {
@@ -160,7 +169,7 @@ func (c *cluster) requireFinalized(round uint64) (last time.Duration) {
 		c.t.Fatalf("round %d is not certified; node 0 has status %+v", round, c.nodes[0].GetStatus())
 	}
 	for _, n := range c.nodes {
-		if expected := (Model{round, c.certified[round].ModelHash}); !n.isDown && (n.finalized == nil || *n.finalized != expected) {
+		if expected := c.getModel(round); !n.isDown && (n.finalized == nil || *n.finalized != expected) {
 			c.t.Fatalf("node %d holds model %v, expected %v", n.id, n.finalized, expected)
 		}
 		last = max(last, n.finalizedAt)
@@ -186,13 +195,20 @@ func (n *testNode) start(model *Model) {
 		memory: map[Blob]bool{}, stored: map[Blob]bool{}, chunkCounts: map[Blob]int{}, manifests: map[Blob][]signing.Hash{},
 	}
 	if model != nil {
-		n.modelHash, n.stored[model.getCheckpoint()] = model.Hash, true
+		n.heldModel = *model
+		n.storeCheckpoint(*model)
 	}
 	random := rand.New(rand.NewPCG(1, uint64(n.id)))
 	n.Machine = New(Options{History: c, Key: c.config.Members[n.id].PublicKey, Model: model, Random: random})
 	n.SetPeerConfig(c.Now(), c.config, nil)
 	n.SetHead(c.Now(), n.headRound, nil)
 	n.input(0, func() {})
+}
+
+func (n *testNode) storeCheckpoint(model Model) {
+	for index := range model.Fragments.Len() {
+		n.stored[model.GetCheckpoint(index)] = true
+	}
 }
 
 func (n *testNode) connect(other *testNode) {
@@ -275,8 +291,10 @@ func (n *testNode) publishNote(own Note) {
 
 func (n *testNode) storeCertificate(model *certificate.Model) {
 	c, round := n.cluster, model.Statement.Round
-	if c.signers[model.Statement] < c.config.Quorum() || n.decision == nil {
-		c.t.Fatalf("node %d certifies a model that %d nodes signed, with decision %v", n.id, c.signers[model.Statement], n.decision)
+	signed := model.Statement
+	signed.FragmentHashes = ""
+	if err := model.Statement.Validate(c.config); err != nil || c.signers[signed] < c.config.Quorum() || n.decision == nil {
+		c.t.Fatalf("node %d certifies a model that %d nodes signed, with decision %v and error %v", n.id, c.signers[signed], n.decision, err)
 	}
 	c.certified = append(c.certified[:round], model.Statement)
 	for _, receiver := range c.nodes {
@@ -298,8 +316,10 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 		delete(n.chunkCounts, blob)
 	}
 	if model := jobs.Finalized; model != nil {
-		n.modelHash, n.finalized, n.finalizedAt = model.Hash, model, c.Now()
-		n.stored[model.getCheckpoint()] = n.stored[model.getCheckpoint()] || model.Round%CheckpointInterval == 0
+		n.heldModel, n.finalized, n.finalizedAt = *model, model, c.Now()
+		if model.Round%GetCheckpointInterval(c.config) == 0 {
+			n.storeCheckpoint(*model)
+		}
 		if n.round != nil && n.round.number <= model.Round {
 			n.input(0, func() { n.CloseRound(c.Now()) })
 		}
@@ -311,19 +331,36 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 		n.fetchChunk(job)
 	}
 	if job := jobs.Step; job != nil {
-		hash := n.stepModel(job)
-		n.input(jobDelay, func() { n.HandleModel(c.Now(), hash, certificate.Optional[certificate.Standings]{}, nil) })
+		fragments := n.stepModel(job)
+		n.input(jobDelay, func() { n.HandleModel(c.Now(), fragments, certificate.Optional[certificate.Standings]{}, nil) })
 	}
 	if job := jobs.Load; job != nil {
-		err := errNotStored
-		if n.memory[job.Checkpoint] || n.stored[job.Checkpoint] || n.modelHash == job.Checkpoint.Root {
-			err, n.stored[Model{job.Round, job.Checkpoint.Root}.getCheckpoint()] = nil, true
+		err := n.loadModel(job)
+		if err == nil {
+			n.heldModel = job.Source
 		}
 		n.input(jobDelay, func() {
-			n.HandleModel(c.Now(), job.Checkpoint.Root, certificate.Optional[certificate.Standings]{}, err)
+			n.HandleModel(c.Now(), job.Source.Fragments, certificate.Optional[certificate.Standings]{}, err)
 		})
 	}
 	n.retrievals = append(n.retrievals, jobs.Retrievals...)
+}
+
+func (n *testNode) loadModel(job *Load) error {
+	var missing MissingFragmentsError
+	for index := range job.Source.Fragments.Len() {
+		fragment := job.Source.GetCheckpoint(index)
+		if n.memory[fragment] {
+			n.stored[fragment] = true
+		} else if !n.stored[fragment] && (n.heldModel.Fragments == "" || n.heldModel.Fragments.Get(index) != fragment.Root) {
+			missing.Indexes = append(missing.Indexes, index)
+		}
+	}
+	if missing.Indexes != nil {
+		return &missing
+	}
+	n.storeCheckpoint(NewModel(job.Round, job.Source.Fragments))
+	return nil
 }
 
 func (n *testNode) computeParts(job *Computation) {
@@ -336,7 +373,7 @@ func (n *testNode) computeParts(job *Computation) {
 	}
 }
 
-func (n *testNode) stepModel(job *Step) signing.Hash {
+func (n *testNode) stepModel(job *Step) genesis.FragmentHashes {
 	n.stepCount++
 	manifest := Blob{Kind: BlobManifest, Round: job.Round, Root: ComputeAggregateRoot(n.cluster.config, job.Parts)}
 	n.stored[manifest], n.manifests[manifest] = true, nil
@@ -346,9 +383,8 @@ func (n *testNode) stepModel(job *Step) signing.Hash {
 		}
 		n.stored[part], n.manifests[manifest] = true, append(n.manifests[manifest], part.Root)
 	}
-	hash := signing.Sum(fmt.Append(nil, n.modelHash, manifest.Root))
-	n.modelHash = signing.Hash{}
-	return hash
+	base, index := machine.Take(&n.heldModel).Fragments, n.cluster.config.FragmentIndex(job.Round)
+	return base.With(index, signing.Sum(fmt.Append(nil, base.Get(index), manifest.Root)))
 }
 
 func (n *testNode) fetchChunk(job Fetch) {

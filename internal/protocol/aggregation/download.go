@@ -22,8 +22,7 @@ const (
 	// among 600 full nodes, so that takes one round trip.
 	fullWindowBytes = 6 * ChunkBytes
 	// A light node's first requests to all its sources are about firstRequestBytes, or half of a smaller aggregate.
-	firstRequestBytes         = 8 * ChunkBytes
-	aggregateBitsPerParameter = 4
+	firstRequestBytes = 8 * ChunkBytes
 )
 
 // reason is why a blob is needed, and decides who is asked for it.
@@ -89,7 +88,8 @@ func estimateQueueTime(config *genesis.Config) time.Duration {
 			lightCount++
 		}
 	}
-	bitCount := min(8*firstRequestBytes, aggregateBitsPerParameter*float64(config.Model.ParameterCount())/2)
+	aggregateBits := config.Settings.GetResultBits() * config.Model.ParameterCount() / config.Settings.GetFragmentCount()
+	bitCount := min(8*firstRequestBytes, float64(aggregateBits)/2)
 	return time.Duration(min(float64(lightCount)*bitCount/totalMbit*float64(time.Microsecond), float64(time.Hour)))
 }
 

@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -11,7 +12,19 @@ import (
 // Model identifies the model after a round.
 type Model struct {
 	Round uint64
-	Hash  signing.Hash
+	// Hash is the model hash of Fragments.
+	Hash      signing.Hash
+	Fragments genesis.FragmentHashes
+}
+
+// NewModel returns the model after round whose fragments have the given hashes.
+func NewModel(round uint64, fragments genesis.FragmentHashes) Model {
+	return Model{Round: round, Hash: fragments.ModelHash(), Fragments: fragments}
+}
+
+// GetCheckpoint returns the blob of one fragment of m.
+func (m Model) GetCheckpoint(fragmentIndex int) Blob {
+	return Blob{Kind: BlobCheckpoint, Index: uint8(fragmentIndex), Round: m.Round, Root: m.Fragments.Get(fragmentIndex)}
 }
 
 // Jobs is the work for the executor, which keeps in memory the node's model and every blob that was computed or
@@ -52,8 +65,8 @@ type Fetch struct {
 	requestedAt time.Duration
 }
 
-// Step stores the aggregate of Round durably and applies it to the node's model, which is that of the previous round.
-// Its result goes to Machine.HandleModel.
+// Step stores the aggregate of Round durably and applies it to that round's fragment of the node's model, which is that
+// of the previous round. Its result goes to Machine.HandleModel.
 type Step struct {
 	Round uint64
 	Parts []Blob
@@ -61,17 +74,27 @@ type Step struct {
 	Table certificate.Table
 }
 
-// Load makes Checkpoint, which may be of an earlier round, the durable model of Round. It fails if Checkpoint was not
-// downloaded and the node does not store it. Its result goes to Machine.HandleModel.
+// Load makes Source, which may be of an earlier round, the durable model of Round. It first stores the downloaded fragments
+// of Source durably, and fails with a *MissingFragmentsError if it lacks others. Its result goes to Machine.HandleModel.
 type Load struct {
-	Round      uint64
-	Checkpoint Blob
+	Round  uint64
+	Source Model
+}
+
+// MissingFragmentsError is the failure of a Load that has left the node's model as it was.
+type MissingFragmentsError struct {
+	// Indexes are those of the fragments of Load.Source that are neither stored nor downloaded.
+	Indexes []int
+}
+
+func (e *MissingFragmentsError) Error() string {
+	return fmt.Sprintf("fragments %v of the checkpoint are not stored", e.Indexes)
 }
 
 // Retrieval is the outcome of Machine.Retrieve.
 type Retrieval struct {
 	Target Blob
-	// Blobs holds the checkpoint or the parts of the aggregate. It is empty if no peer supplied them.
+	// Blobs holds the fragment's checkpoint or the parts of the aggregate. It is empty if no peer supplied them.
 	Blobs []Blob
 }
 
@@ -79,6 +102,6 @@ type Retrieval struct {
 type JobHandler interface {
 	HandlePart(now time.Duration, job *Computation, index int, root signing.Hash, err error)
 	HandleFetch(now time.Duration, job Fetch, roots []signing.Hash, err error)
-	HandleModel(now time.Duration, hash signing.Hash, standings certificate.Optional[certificate.Standings], err error)
+	HandleModel(now time.Duration, fragments genesis.FragmentHashes, standings certificate.Optional[certificate.Standings], err error)
 	Retrieve(now time.Duration, target Blob)
 }

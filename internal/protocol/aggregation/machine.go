@@ -1,7 +1,7 @@
 // Package aggregation is the state machine that takes a node from a round's table to its certified model.
 //
 // A full node computes the results of the stripes that it holds and attests their roots (round.go, attestation.go),
-// downloads the other results (announcement.go, download.go), applies the aggregate (model.go) and signs the model
+// downloads the other results (announcement.go, download.go), applies the aggregate (model.go, checkpoint.go) and signs the model
 // (certificate.go, recovery.go). Every other node downloads what the certificate names. All of this starts before it is known
 // to be needed: results are computed for the expected table, and downloaded before they are certified. Nothing is
 // applied before the decision.
@@ -28,10 +28,16 @@ import (
 type History interface {
 	// GetConfig returns the config of a round up to the first without a certified model. Round 0 has that of round 1.
 	GetConfig(round uint64) *genesis.Config
-	// GetModel returns the certified statement of a round. That of round 0 has the hash of the initial model.
+	// GetModel returns the certified statement of a round, or for round 0 the result of GetInitialStatement.
 	GetModel(round uint64) (certificate.ModelStatement, error)
 	// GetBlobSize returns the bytes of a blob of a round that GetConfig covers.
 	GetBlobSize(Blob) int64
+}
+
+// GetInitialStatement returns the result of History.GetModel for round 0.
+func GetInitialStatement(config *genesis.Config) (statement certificate.ModelStatement) {
+	statement.SetFragmentHashes(config.InitialFragmentHashes())
+	return statement
 }
 
 // Options configures a Machine.
@@ -39,8 +45,10 @@ type Options struct {
 	History History
 	Key     signing.PublicKey
 	// Model is the certified model that the executor holds at the start, or nil.
-	Model  *Model
-	Random *rand.Rand
+	Model *Model
+	// PartialCheckpointRound, if not 0, is that of a checkpoint of which an earlier process has stored some fragments.
+	PartialCheckpointRound uint64
+	Random                 *rand.Rand
 	// IsSlowPeer, which may be nil, reports the full nodes that are asked for a blob only if no other can be.
 	IsSlowPeer func(genesis.Participant) bool
 	// Tuning is optional.

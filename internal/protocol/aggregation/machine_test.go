@@ -223,12 +223,12 @@ func TestRepeatedSignatureCountsOnce(t *testing.T) {
 
 func TestWrongModelIsReplacedByTheCertifiedOne(t *testing.T) {
 	c := newCluster(t, 4, 4, 1)
-	for range CheckpointInterval + 1 {
+	for range CheckpointCycles + 1 {
 		c.runRound()
 	}
 	c.nodes[1].resultSalt = 1
 	c.runRound()
-	c.requireFinalized(CheckpointInterval + 2)
+	c.requireFinalized(CheckpointCycles + 2)
 	if count := c.nodes[1].wrongModelCount; count != 1 {
 		t.Errorf("the node discarded %d models, expected 1", count)
 	}
@@ -264,7 +264,7 @@ func TestLightNodeAppliesOnlyTheCertifiedAggregate(t *testing.T) {
 	light, liar := c.nodes[4], c.nodes[0]
 	light.isDown = true
 	c.runRound()
-	light.start(&Model{Hash: c.config.Model.InitialHash})
+	light.start(new(c.getModel(0)))
 	light.connect(liar)
 	for index := range 4 {
 		liar.stored[newPart(1, index, signing.Hash{7, byte(index)})] = true
@@ -351,14 +351,14 @@ func TestRepeatedRequestsDoNotCongestASlowLink(t *testing.T) {
 }
 
 func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {
-	for lastRound, expectedSteps := range map[uint64]int{ServedRounds + 3: ServedRounds + 3, ServedRounds + 5: 1} {
+	for lastRound, expectedSteps := range map[uint64]int{ServedCycles + 3: ServedCycles + 3, ServedCycles + 5: 1} {
 		c := newCluster(t, 5, 4, 4)
 		late := c.nodes[4]
 		late.isDown = true
 		for range lastRound {
 			c.runRound()
 		}
-		late.start(&Model{Hash: c.config.Model.InitialHash})
+		late.start(new(c.getModel(0)))
 		c.RunFor(time.Minute)
 		c.requireFinalized(lastRound)
 		if late.stepCount != expectedSteps || len(late.memory) > 0 {
@@ -369,19 +369,19 @@ func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {
 }
 
 func TestCheckpointDownloadRestartsOnlyNearItsStart(t *testing.T) {
-	expectedRounds := map[time.Duration]uint64{jobDelay: 2 * CheckpointInterval, 3 * messageDelay: CheckpointInterval}
+	expectedRounds := map[time.Duration]uint64{jobDelay: 2 * CheckpointCycles, 3 * messageDelay: CheckpointCycles}
 	for progressTime, expectedRound := range expectedRounds {
 		c := newCluster(t, 5, 4, 4)
-		for range 2 * CheckpointInterval {
+		for range 2 * CheckpointCycles {
 			c.runRound()
 		}
 		joiner := c.nodes[4]
 		joiner.start(nil)
-		joiner.SetHead(c.Now(), CheckpointInterval, nil)
-		joiner.input(progressTime, func() { joiner.SetHead(c.Now(), 2*CheckpointInterval, nil) })
+		joiner.SetHead(c.Now(), CheckpointCycles, nil)
+		joiner.input(progressTime, func() { joiner.SetHead(c.Now(), 2*CheckpointCycles, nil) })
 		c.RunFor(time.Minute)
-		c.requireFinalized(2 * CheckpointInterval)
-		if loaded := 2*CheckpointInterval - uint64(joiner.stepCount); loaded != expectedRound {
+		c.requireFinalized(2 * CheckpointCycles)
+		if loaded := 2*CheckpointCycles - uint64(joiner.stepCount); loaded != expectedRound {
 			t.Errorf("after %v of download the node loaded checkpoint %d, expected %d", progressTime, loaded, expectedRound)
 		}
 	}
@@ -432,7 +432,7 @@ func TestRestartedNodeSignsNoSecondModelByItself(t *testing.T) {
 	n.resultSalt, c.nodes[1].resultSalt = 1, 1
 	c.runRound()
 	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[0].Body}
-	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.start(new(c.getModel(0)))
 	n.OpenRound(c.Now(), c.config, 1, c.layout)
 	n.AddNotes(c.Now(), 1, []gossip.Note{signed})
 	n.SetSigning(c.Now(), 1, true)
@@ -485,8 +485,8 @@ func TestRollbackNeedsOneCopyOfItsCheckpointOrASkip(t *testing.T) {
 		c := newCluster(t, 6, 4, 4)
 		c.runRound()
 		c.runRound()
-		expected := Model{Round: 1, Hash: c.certified[1].ModelHash}
-		c.nodes[3].stored[expected.getCheckpoint()] = hasCopy
+		expected := c.getModel(1)
+		c.nodes[3].stored[expected.GetCheckpoint(0)] = hasCopy
 		c.cutRound(c.newTable(6), 0)
 		c.decideRound(0, c.newTable(6), fmt.Sprintf("[rollback]\nround = 1\nmodel_hash = %q\n", expected.Hash))
 		c.RunFor(time.Minute)
@@ -535,7 +535,7 @@ func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
 	})
 	c.RunFor(time.Minute)
 	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[2].Body}
-	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.start(new(c.getModel(0)))
 	n.OpenRound(c.Now(), c.config, 1, c.layout)
 	n.AddNotes(c.Now(), 1, []gossip.Note{signed})
 	n.SetSigning(c.Now(), 1, true)
@@ -560,7 +560,7 @@ func TestRestartedAttesterDemandsThePiecesOfItsLostResults(t *testing.T) {
 		}
 	}
 	n := c.nodes[0]
-	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.start(new(c.getModel(0)))
 	n.OpenRound(c.Now(), c.config, 1, c.layout)
 	n.AddNotes(c.Now(), 1, attestations)
 	n.ExpectTable(c.Now(), 1, c.newTable(4))

@@ -1,17 +1,15 @@
 package aggregation
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
-
-// A checkpoint download moves to a newer checkpoint until it has 1/retargetDivisor of its chunks. That covers
-// certificates that are still arriving, and a checkpoint that no peer has.
-const retargetDivisor = 8
 
 // modelState is the state of the one model that the executor has in memory.
 //
@@ -21,7 +19,7 @@ const retargetDivisor = 8
 //	holding   the next round is a rollback or is skipped: Load           working
 //	holding   full nodes no longer serve the next aggregate              missing
 //	working   the job succeeds                                           computed
-//	working   a Load finds no checkpoint, which is then downloaded       the previous one
+//	working   a Load lacks fragments, which are then downloaded          the previous one
 //	working   a Step fails                                               missing
 //	computed  the same hash is certified: Finalized                      holding
 //	computed  another hash is certified, or an operator recovers         missing
@@ -42,8 +40,8 @@ type modelProgress struct {
 	aggregateRoot signing.Hash
 	// standings are those that the aggregate of a Step states. They are absent after a Load, and if the round took no step.
 	standings certificate.Optional[certificate.Standings]
-	// absentCheckpoint is the last one that a Load did not find.
-	absentCheckpoint Blob
+	// partial is the source of the last Load that failed.
+	partial partialCheckpoint
 	// retryAt delays the next job after a failure.
 	retryAt time.Duration
 	// onFailure is, in stateWorking, the state after a failure of the job.
@@ -67,6 +65,8 @@ func (m *Machine) advanceModel() {
 	switch {
 	case model.state == stateMissing:
 		m.loadServedCheckpoint()
+	case model.state == stateWorking:
+		m.requireFragments(&model.onFailure.partial)
 	case model.state != stateHolding:
 	case next <= m.certifiedRound:
 		m.followCertifiedModel(next)
@@ -75,16 +75,16 @@ func (m *Machine) advanceModel() {
 	case r.isSkipped:
 		m.startLoad(next, model.Model)
 	case r.rollback != nil:
-		m.startLoad(next, *r.rollback)
+		m.loadRollback()
 	case r.decision != nil:
 		m.startStep(r.parts, r.table)
 	}
 }
 
-// isServed reports whether peers serve the checkpoint of round and the later aggregates. Beyond ServedRounds they do so
+// isServed reports whether peers serve the checkpoint of round and the later aggregates. Beyond ServedCycles they do so
 // only for a node that has kept fetching them.
 func (m *Machine) isServed(round uint64) bool {
-	if round >= GetOldestServedCheckpoint(m.certifiedRound) {
+	if round >= GetOldestServedCheckpoint(m.peerConfig, m.certifiedRound) {
 		return true
 	}
 	state := &m.downloader
@@ -92,7 +92,8 @@ func (m *Machine) isServed(round uint64) bool {
 	isSlowDownload := isBehind && state.receivedAt >= start+m.timing.CallTimeout
 	sources := m.announcer.sources
 	isOffered := len(sources) == 0 || slices.ContainsFunc(sources, func(s *source) bool { return !state.refusingPeers[s.id] })
-	return isSlowDownload && isOffered && round+MaxCatchUpRounds >= m.certifiedRound && !m.checkOrArmTimer(state.receivedAt+m.timing.BlobCallTimeout)
+	return isSlowDownload && isOffered && round+GetMaxCatchUpRounds(m.peerConfig) >= m.certifiedRound &&
+		!m.checkOrArmTimer(state.receivedAt+m.timing.BlobCallTimeout)
 }
 
 func (m *Machine) finalizeModel() {
@@ -116,21 +117,6 @@ func (m *Machine) readStatement(round uint64) (certificate.ModelStatement, bool)
 	return statement, err == nil
 }
 
-func (m *Machine) loadServedCheckpoint() {
-	model, newest := &m.model, RoundDownToCheckpoint(m.certifiedRound)
-	current := m.downloader.downloads[model.getCheckpoint()]
-	isAdvanced := current != nil && current.receivedCount*retargetDivisor > current.chunkCount
-	isStillServed := m.isServed(model.Round)
-	if model.Hash.IsZero() || (model.Round != newest && !(isAdvanced && isStillServed)) {
-		statement, ok := m.readStatement(newest)
-		if !ok {
-			return
-		}
-		model.Model = Model{Round: newest, Hash: statement.ModelHash}
-	}
-	m.startLoad(model.Round, model.Model)
-}
-
 func (m *Machine) followCertifiedModel(round uint64) {
 	if m.certified.Round != round {
 		statement, ok := m.readStatement(round)
@@ -140,7 +126,7 @@ func (m *Machine) followCertifiedModel(round uint64) {
 		m.certified = statement
 	}
 	if m.certified.AggregateRoot.IsZero() {
-		m.startLoad(round, Model{Round: round, Hash: m.certified.ModelHash})
+		m.startLoad(round, NewModel(round, m.certified.GetFragmentHashes()))
 		return
 	}
 	parts := m.requireAggregate(Blob{Kind: BlobManifest, Round: round, Root: m.certified.AggregateRoot}, reasonCertified)
@@ -161,34 +147,20 @@ func (m *Machine) startStep(parts []Blob, table certificate.Table) {
 	m.model.aggregateRoot = ComputeAggregateRoot(m.history.GetConfig(round), parts)
 }
 
-// startLoad makes source the model of round. It downloads source only after a Load has failed without that.
-func (m *Machine) startLoad(round uint64, source Model) {
-	checkpoint, onFailure := source.getCheckpoint(), m.model
-	onFailure.absentCheckpoint = checkpoint
-	if m.model.absentCheckpoint == checkpoint {
-		if !m.require(checkpoint, reasonCertified).isHeld() {
-			return
-		}
-		onFailure.retryAt = m.now + m.timing.ScanInterval
-	}
-	if m.checkOrArmTimer(m.model.retryAt) {
-		m.ready.Load = &Load{Round: round, Checkpoint: checkpoint}
-		m.startWork(round, onFailure)
-	}
-}
-
 func (m *Machine) startWork(round uint64, onFailure modelProgress) {
 	m.model = modelProgress{state: stateWorking, Model: Model{Round: round}, onFailure: &onFailure}
 }
 
-// HandleModel takes the result of the running Step or Load: the hash of the new model and the standings in its aggregate, or an error.
-func (m *Machine) HandleModel(now time.Duration, hash signing.Hash, standings certificate.Optional[certificate.Standings], err error) {
+// HandleModel takes the result of the running Step or Load: the hashes of all fragments of the new model and the standings
+// in its aggregate, or an error.
+func (m *Machine) HandleModel(now time.Duration, fragments genesis.FragmentHashes, standings certificate.Optional[certificate.Standings], err error) {
 	m.markDirty(now)
 	if err != nil {
 		m.model = *m.model.onFailure
+		if missing := (*MissingFragmentsError)(nil); errors.As(err, &missing) {
+			m.handleMissingFragments(missing.Indexes)
+		}
 		return
 	}
-	m.model.state, m.model.Hash, m.model.standings, m.model.onFailure = stateComputed, hash, standings, nil
+	m.model.state, m.model.Model, m.model.standings, m.model.onFailure = stateComputed, NewModel(m.model.Round, fragments), standings, nil
 }
-
-func (m Model) getCheckpoint() Blob { return Blob{Kind: BlobCheckpoint, Round: m.Round, Root: m.Hash} }

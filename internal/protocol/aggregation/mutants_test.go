@@ -9,7 +9,7 @@ import (
 // Each entry is a name, a file, its original text and the replacement.
 var mutants = [][4]string{
 	{"certificate without a quorum", "certificate.go", "\tquorum := r.config.Quorum()", "\tquorum := r.config.Quorum() - 1"},
-	{"certificate before the decision", "certificate.go", " && m.decision != nil", ""},
+	{"certificate before the decision", "certificate.go", " || m.decision == nil", ""},
 	{"signer counts twice", "certificate.go", "return other.Signer == note.Creator", "return false"},
 	{"signature without permission", "certificate.go", "&& r.isSigning && r.maySign", "&& r.maySign"},
 	{"second signature", "recovery.go", "r.maySignAgain || len(r.ownStatements) == 0", "true"},
@@ -37,7 +37,7 @@ var mutants = [][4]string{
 	{"wrong model is kept", "model.go", "ok && certified.ModelHash == computed.Hash", "ok && certified.Round == computed.Round"},
 	{"no prefetch on light nodes", "model.go", "m.prefetchParts(next, ", "m.prefetchParts(next, 0&"},
 	{"unbounded prefetch", "announcement.go", " &^ prefetched.indexes", ""},
-	{"checkpoint download always restarts", "model.go", "isAdvanced && isStillServed", "isAdvanced && isStillServed && false"},
+	{"checkpoint download always restarts", "checkpoint.go", "isStillServed && m.isCheckpointAdvanced()", "isStillServed && false"},
 	{"only neighbours are asked", "download.go", "\tif isSearching &&", "\tif false &&"},
 	{"unbounded repeats", "download.go", "return len(flow.extraCalls) < m.timing.ExtraCallCount", "return true"},
 	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},

@@ -33,7 +33,7 @@ type round struct {
 	table    certificate.Table
 	decision *certificate.DecisionStatement
 	// rollback is the model to which decision returns, or nil.
-	rollback *Model
+	rollback *genesis.Rollback
 	results
 	demand Demand
 
@@ -116,7 +116,7 @@ func (m *Machine) Decide(now time.Duration, decision certificate.Decision) {
 	}
 	r.decision = &decision.Statement
 	if next := decision.NextConfig(r.config); next != r.config && next.Rollback != nil {
-		r.rollback = &Model{Round: next.Rollback.Round, Hash: next.Rollback.ModelHash}
+		r.rollback = next.Rollback
 	}
 	r.setTable(decision.Table)
 }

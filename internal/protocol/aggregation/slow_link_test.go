@@ -11,10 +11,10 @@ func TestCatchUpThatOutlastsTheServedRoundsFinishes(t *testing.T) {
 	c := newCluster(t, 5, 4, 1)
 	late := c.nodes[4]
 	late.isDown = true
-	for range 4 * CheckpointInterval {
+	for range 4 * CheckpointCycles {
 		c.runRound()
 	}
-	late.start(&Model{Hash: c.config.Model.InitialHash})
+	late.start(new(c.getModel(0)))
 	late.chunkTime = 5 * time.Second
 	for _, fullNode := range c.listFullNodes() {
 		late.connect(fullNode)
@@ -27,7 +27,7 @@ func TestCatchUpThatOutlastsTheServedRoundsFinishes(t *testing.T) {
 
 // The node's first chunks arrive long after its start, and before the certificates of the rounds that peers have pruned.
 func TestNodeDoesNotWaitForAggregatesThatPeersHavePruned(t *testing.T) {
-	const lastRound = 5 * CheckpointInterval
+	const lastRound = 5 * CheckpointCycles
 	for _, hasEarlyChunk := range []bool{false, true} {
 		c := newCluster(t, 5, 4, 1)
 		late := c.nodes[4]
@@ -37,10 +37,10 @@ func TestNodeDoesNotWaitForAggregatesThatPeersHavePruned(t *testing.T) {
 		}
 		late.start(nil)
 		late.SetHead(c.Now(), 0, nil)
-		initial := Model{Hash: c.config.Model.InitialHash}.getCheckpoint()
+		initial := c.getModel(0).GetCheckpoint(0)
 		withholdCheckpoint := func(isWithheld bool) {
 			for _, fullNode := range c.listFullNodes() {
-				maps.DeleteFunc(fullNode.stored, func(blob Blob, _ bool) bool { return blob.Round > 0 && blob.Round < lastRound-ServedRounds })
+				maps.DeleteFunc(fullNode.stored, func(blob Blob, _ bool) bool { return blob.Round > 0 && blob.Round < lastRound-ServedCycles })
 				fullNode.stored[initial] = !isWithheld
 			}
 		}
@@ -65,15 +65,15 @@ func TestSlowCatchUpKeepsItsModelAcrossAConnectionReset(t *testing.T) {
 	c := newCluster(t, 5, 4, 1)
 	late := c.nodes[4]
 	late.isDown = true
-	for range 4 * CheckpointInterval {
+	for range 4 * CheckpointCycles {
 		c.runRound()
 	}
-	late.start(&Model{Hash: c.config.Model.InitialHash})
+	late.start(new(c.getModel(0)))
 	late.chunkTime = 5 * time.Second
 	for _, fullNode := range c.listFullNodes() {
 		late.connect(fullNode)
 	}
-	for late.model.state != stateHolding || late.model.Round == 0 || late.model.Round >= GetOldestServedCheckpoint(late.certifiedRound) {
+	for late.model.state != stateHolding || late.model.Round == 0 || late.model.Round >= GetOldestServedCheckpoint(c.config, late.certifiedRound) {
 		if c.runRound(); c.getOpenRound() > 100 {
 			t.Fatal("the node never follows aggregates before the served rounds")
 		}

@@ -15,11 +15,13 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{HasModel: r.model != nil, BlobAdmission: r.blobAdmission, status: Status{
 		Participant: r.roster.Self, Full: r.roster.IsFull, NeighborCount: len(r.links.neighbors),
 		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.GetDecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
-		Period: r.head.PeriodState.Period(r.head.Config),
+		Period: r.head.PeriodState.Period(r.head.Config), Checkpoint: r.aggregation.GetCheckpointProgress(),
 	}}
 	round, status := r.round, &snapshot.status
 	if r.model != nil {
-		status.FinalizedRound, status.ModelHash = r.model.Round, r.model.Hash
+		status.FinalizedRound, status.ModelHash, status.FragmentHashes = r.model.Round, r.model.Hash, r.model.Fragments
+	} else {
+		status.FragmentHashes = r.head.Config.InitialFragmentHashes()
 	}
 	status.Phase, status.StallReason = r.getPhase()
 	snapshot.IsWaitingForQuorum = status.Phase == PhaseWaitingForQuorum

@@ -71,6 +71,7 @@ type Aggregation interface {
 	machine.Receiver
 	ModelResults
 	GetStatus() aggregation.Status
+	GetCheckpointProgress() aggregation.CheckpointProgress
 	SetPeerConfig(now time.Duration, config *genesis.Config, otherSources []genesis.Participant)
 	SetHead(now time.Duration, certifiedRound uint64, decision *certificate.Decision)
 	OpenRound(now time.Duration, config *genesis.Config, round uint64, layout *availability.Layout)

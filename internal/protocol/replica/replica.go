@@ -33,6 +33,8 @@ type Options struct {
 	History aggregation.History
 	// Model is the certified model that the executor of Ready.ModelJobs holds at the start, or nil.
 	Model *aggregation.Model
+	// PartialCheckpointRound is that of aggregation.Options.
+	PartialCheckpointRound uint64
 	// Random must differ between processes, and be unpredictable for peers.
 	Random *rand.Rand
 	// Recovery, LockID and ConfirmStart are those of signer.Options.
@@ -143,6 +145,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	r.restoreMeasurements()
 	r.aggregation = factory.NewAggregation(aggregation.Options{
 		History: options.History, Key: key, Model: r.model, Random: options.Random, IsSlowPeer: r.dispersal.IsSlowPeer, Tuning: r.timing,
+		PartialCheckpointRound: options.PartialCheckpointRound,
 	})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
 	r.relay = relay.New(r.storage, r.head.Config.NetworkID, r.timing)

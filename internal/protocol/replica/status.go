@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -40,6 +41,10 @@ type Status struct {
 	// ModelHash is the hash of that model.
 	FinalizedRound uint64
 	ModelHash      signing.Hash
+	// FragmentHashes are those of all fragments of that model.
+	FragmentHashes genesis.FragmentHashes
+	// Checkpoint is the progress of the download of a checkpoint.
+	Checkpoint aggregation.CheckpointProgress
 	// Period is that of the round after the last certified one. Overload makes it a multiple of round_period.
 	Period time.Duration
 	// TimeToDeadline is an upper bound, which only falls while Round is open. Until the timer of

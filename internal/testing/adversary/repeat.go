@@ -90,7 +90,7 @@ func (r *repeater) addMessages(peer genesis.Participant, round uint64) {
 func (r *repeater) addCalls(peer genesis.Participant, round uint64) {
 	certificates := &nodepb.Request_Certificates{Certificates: &nodepb.CertificateRequest{MaxRounds: math.MaxUint32}}
 	keyCheck := &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: make([]byte, len(signing.Hash{}))}
-	initialModel := aggregation.Blob{Kind: aggregation.BlobCheckpoint, Root: r.factory.store.GetConfig(1).Model.InitialHash}
+	initialModel := aggregation.NewModel(0, r.factory.store.GetConfig(1).InitialFragmentHashes()).GetCheckpoint(0)
 	for channel, request := range [machine.ChannelCount][]byte{
 		machine.ChannelSync:    nodepb.Encode(&nodepb.Request{Kind: certificates}),
 		machine.ChannelSigner:  nodepb.Encode(&nodepb.SignerRequest{Kind: keyCheck}),

@@ -58,7 +58,7 @@ func getTransferTime(bitCount, mbit float64) time.Duration {
 // getUploadTime returns the least time in which the uplink of node carries an update of round.
 func (h *History) getUploadTime(node int, round uint64) time.Duration {
 	config := h.GetConfig(round)
-	return getTransferTime(float64(config.Model.ParameterCount())*float64(config.Settings.UpdateBits), h.scenario.GetNodeSettings(node).UploadMbit)
+	return getTransferTime(float64(config.Fragment(round).ParameterCount())*float64(config.Settings.UpdateBits), h.scenario.GetNodeSettings(node).UploadMbit)
 }
 
 // getDownloadTime returns the least time in which the downlink of node carries the aggregate of round.

@@ -12,6 +12,9 @@ const (
 	coreCount          = 8
 	diskBytesPerSecond = 1e9
 	fsyncDelay         = 2 * time.Millisecond
+	// diskSliceBytes of a large file may be queued before another write.
+	diskSliceBytes              = 32 << 20
+	checkpointBytesPerParameter = 8
 
 	verifyBytesPerSecond    = 1e9 // TLS and SHA-256 of a chunk
 	auditBytesPerSecond     = 2e9 // decryption and sampling

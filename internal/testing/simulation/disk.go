@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/update"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 // disk is what survives a restart.
@@ -30,14 +31,16 @@ type disk struct {
 	// storedChunks and syncedChunks are those of chunkRound.
 	chunkRound                 uint64
 	storedChunks, syncedChunks map[update.ID]update.ChunkSet
-	checkpoints                map[uint64]signing.Hash
-	aggregates                 map[uint64][]aggregation.Blob
+	// checkpoints holds the whole models, and partialFragments the stored fragments of an incomplete one.
+	checkpoints      map[uint64]genesis.FragmentHashes
+	partialFragments []aggregation.Blob
+	aggregates       map[uint64][]aggregation.Blob
 }
 
 func newDisk() *disk {
 	return &disk{
 		files: memoryfs.New(), headers: map[uint64][]certificate.Header{},
-		checkpoints: map[uint64]signing.Hash{}, aggregates: map[uint64][]aggregation.Blob{},
+		checkpoints: map[uint64]genesis.FragmentHashes{}, aggregates: map[uint64][]aggregation.Blob{},
 	}
 }
 
@@ -46,6 +49,7 @@ func (d *disk) clone() *disk {
 	c.files, c.lockID = d.files.Clone(), ""
 	c.headers, c.checkpoints, c.aggregates = maps.Clone(d.headers), maps.Clone(d.checkpoints), maps.Clone(d.aggregates)
 	c.storedChunks, c.syncedChunks = maps.Clone(d.storedChunks), maps.Clone(d.syncedChunks)
+	c.partialFragments = slices.Clone(d.partialFragments)
 	return &c
 }
 

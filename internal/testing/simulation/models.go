@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
@@ -22,29 +23,39 @@ const blobFrameBytes = 64
 
 var errNotStored = errors.New("the blob is not stored")
 
-// modelExecutor executes the model jobs on hashes. A part's root is a hash of the accepted updates, and a model's hash
-// one of the previous model and the aggregate, so nodes agree exactly if they compute from the same inputs.
+// modelExecutor executes the model jobs on hashes. A part's root is a hash of the accepted updates, and a fragment's hash
+// one of its previous hash and the aggregate, so nodes agree exactly if they compute from the same inputs.
 type modelExecutor struct {
 	*node
 	// current is the certified model in memory, or nil.
 	current *aggregation.Model
 	// receivedChunks holds the chunks of each blob in memory.
 	receivedChunks map[aggregation.Blob]lattice.Set[int]
+	// pendingSwapCount is the number of finalized fragments that are not yet replaced in memory by the next. afterSwaps waits for them.
+	pendingSwapCount int
+	afterSwaps       func()
 }
 
 // newModelExecutor restores the newest certified model that the disk can rebuild.
 func newModelExecutor(n *node) *modelExecutor {
 	e := &modelExecutor{node: n, receivedChunks: map[aggregation.Blob]lattice.Set[int]{}}
 	for round := range n.storage.head.CertifiedRound + 1 {
-		hash := n.disk.checkpoints[round]
+		fragments := n.disk.checkpoints[round]
 		if parts := n.disk.aggregates[round]; parts != nil && e.current != nil && e.current.Round+1 == round {
-			hash = e.applyAggregate(parts)
+			fragments = e.applyAggregate(parts)
 		}
-		if certified, _ := (modelHistory{n.storage}).GetModel(round); hash == certified.ModelHash {
-			e.current = &aggregation.Model{Round: round, Hash: hash}
+		if certified, _ := (modelHistory{n.storage}).GetModel(round); fragments == certified.GetFragmentHashes() {
+			e.current = new(aggregation.NewModel(round, fragments))
 		}
 	}
 	return e
+}
+
+func (e *modelExecutor) getPartialCheckpointRound() uint64 {
+	if len(e.disk.partialFragments) == 0 {
+		return 0
+	}
+	return e.disk.partialFragments[len(e.disk.partialFragments)-1].Round
 }
 
 // modelHistory implements aggregation.History.
@@ -52,7 +63,7 @@ type modelHistory struct{ *storage }
 
 func (h modelHistory) GetModel(round uint64) (certificate.ModelStatement, error) {
 	if round == 0 {
-		return certificate.ModelStatement{ModelHash: h.genesis.Model.InitialHash}, nil
+		return aggregation.GetInitialStatement(h.genesis), nil
 	}
 	certified, err := h.storage.GetModel(round)
 	return certified.Statement, err
@@ -62,6 +73,9 @@ func (h modelHistory) GetBlobSize(blob aggregation.Blob) int64 {
 	key := aggregation.Blob{Kind: blob.Kind, Index: blob.Index, Round: blob.Round}
 	if h.blobSizes[key] == 0 {
 		h.blobSizes[key] = modelstore.GetLayout(h.GetConfig(blob.Round), blob).Size
+		if blob.Kind == aggregation.BlobCheckpoint && h.genesis.Settings.GetFragmentCount() > 1 {
+			h.blobSizes[key] = checkpointBytesPerParameter * int64(h.genesis.Fragments()[blob.Index].ParameterCount())
+		}
 	}
 	return h.blobSizes[key]
 }
@@ -81,14 +95,31 @@ func (e *modelExecutor) allocateBlob(blob aggregation.Blob) lattice.Set[int] {
 	return e.receivedChunks[blob]
 }
 
-func (e *modelExecutor) hasBlob(blob aggregation.Blob) bool {
-	isInMemory := e.receivedChunks[blob] != nil && e.receivedChunks[blob].Count() == e.countChunks(blob)
-	isCheckpoint := blob.Kind == aggregation.BlobCheckpoint && e.disk.checkpoints[blob.Round] == blob.Root
-	return isCheckpoint || slices.Contains(e.disk.aggregates[blob.Round], blob) || isInMemory
+func (e *modelExecutor) isComplete(blob aggregation.Blob) bool {
+	return e.receivedChunks[blob] != nil && e.receivedChunks[blob].Count() == e.countChunks(blob)
 }
 
-func (e *modelExecutor) applyAggregate(parts []aggregation.Blob) signing.Hash {
-	return signing.Sum(append(aggregation.EncodeManifest(parts), e.current.Hash[:]...))
+func (e *modelExecutor) hasBlob(blob aggregation.Blob) bool {
+	if blob.Kind == aggregation.BlobCheckpoint {
+		return e.storesFragment(blob) || e.isComplete(blob)
+	}
+	return slices.Contains(e.disk.aggregates[blob.Round], blob) || e.isComplete(blob)
+}
+
+// storesFragment finds a fragment by its index and hash, because the models of different rounds share their files.
+func (e *modelExecutor) storesFragment(fragment aggregation.Blob) bool {
+	for _, fragments := range e.disk.checkpoints {
+		if fragments.Get(int(fragment.Index)) == fragment.Root {
+			return true
+		}
+	}
+	return slices.ContainsFunc(e.disk.partialFragments, func(other aggregation.Blob) bool { return other.Root == fragment.Root })
+}
+
+func (e *modelExecutor) applyAggregate(parts []aggregation.Blob) genesis.FragmentHashes {
+	index := e.genesis.FragmentIndex(parts[0].Round)
+	base := e.current.Fragments.Get(index)
+	return e.current.Fragments.With(index, signing.Sum(append(aggregation.EncodeManifest(parts), base[:]...)))
 }
 
 func (e *modelExecutor) execute(jobs *aggregation.Jobs) {
@@ -112,15 +143,51 @@ func (e *modelExecutor) execute(jobs *aggregation.Jobs) {
 	}
 }
 
+// finalizeModel writes the round's fragment and reads the next one. A single fragment stays in memory, and is written only as a checkpoint.
 func (e *modelExecutor) finalizeModel(model *aggregation.Model) {
-	if e.current = model; model.Round%aggregation.CheckpointInterval != 0 || e.writeError != nil {
+	if e.current = model; e.writeError != nil {
 		return
 	}
-	e.disk.checkpoints[model.Round] = model.Hash
-	e.host.WriteDisk(e.getBlobSize(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: model.Round}))
-	oldest := aggregation.GetOldestServedCheckpoint(model.Round)
-	maps.DeleteFunc(e.disk.checkpoints, func(round uint64, _ signing.Hash) bool { return round > 0 && round < oldest })
+	e.disk.partialFragments = nil
+	isCheckpoint := model.Round%aggregation.GetCheckpointInterval(e.genesis) == 0
+	if byteCount := e.getFragmentSize(model.Round); model.Fragments.Len() > 1 {
+		e.pendingSwapCount++
+		e.writeInSlices(byteCount, func() {
+			e.host.After(getWorkTime(e.getFragmentSize(model.Round+1), diskBytesPerSecond), e.finishSwap)
+		})
+	} else if isCheckpoint {
+		e.writeInSlices(byteCount, func() {})
+	}
+	if !isCheckpoint {
+		return
+	}
+	e.disk.checkpoints[model.Round] = model.Fragments
+	oldest := aggregation.GetOldestServedCheckpoint(e.genesis, model.Round)
+	maps.DeleteFunc(e.disk.checkpoints, func(round uint64, _ genesis.FragmentHashes) bool { return round > 0 && round < oldest })
 	maps.DeleteFunc(e.disk.aggregates, func(round uint64, _ []aggregation.Blob) bool { return round <= oldest })
+}
+
+// getFragmentSize returns the bytes of the checkpoint of the fragment that round carries.
+func (e *modelExecutor) getFragmentSize(round uint64) int {
+	return e.getBlobSize(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Index: uint8(e.genesis.FragmentIndex(round)), Round: e.current.Round})
+}
+
+func (e *modelExecutor) finishSwap() {
+	if e.pendingSwapCount--; e.pendingSwapCount == 0 && e.afterSwaps != nil {
+		machine.Take(&e.afterSwaps)()
+	}
+}
+
+// writeInSlices calls finish once byteCount bytes are durable. Other writes wait for at most one slice of them.
+func (e *modelExecutor) writeInSlices(byteCount int, finish func()) {
+	switch {
+	case byteCount == 0:
+		e.host.After(0, finish)
+	case byteCount <= diskSliceBytes:
+		e.host.After(e.host.WriteDisk(byteCount), finish)
+	default:
+		e.host.After(e.host.WriteDisk(diskSliceBytes)-e.host.FsyncDelay, func() { e.writeInSlices(byteCount-diskSliceBytes, finish) })
+	}
 }
 
 func (e *modelExecutor) computeParts(job *aggregation.Computation) {
@@ -198,27 +265,48 @@ func (e *modelExecutor) stepModel(step *aggregation.Step) {
 		e.fail("data plane: node %d applies the aggregate of round %d without all its parts and its base model", e.id, step.Round)
 		return
 	}
-	hash, err := e.applyAggregate(step.Parts), e.writeError
+	if e.pendingSwapCount > 0 {
+		// The executor keeps the parts, which the machine may release.
+		e.afterSwaps = func() { e.applyStep(step) }
+	} else {
+		e.applyStep(step)
+	}
+}
+
+func (e *modelExecutor) applyStep(step *aggregation.Step) {
+	fragments, err := e.applyAggregate(step.Parts), e.writeError
+	stepTime := e.computeOnAllCores(getWorkTime(e.getFragmentSize(step.Round)/checkpointBytesPerParameter, stepParametersPerSecond))
 	if e.current = nil; err == nil {
 		e.disk.aggregates[step.Round] = step.Parts
 	}
 	writeTime := e.host.WriteDisk(len(step.Parts) * e.getBlobSize(step.Parts[0]))
-	stepTime := e.computeOnAllCores(getWorkTime(e.genesis.Model.ParameterCount(), stepParametersPerSecond))
-	e.host.After(max(writeTime, stepTime), func() {
-		e.replica.GetModels().HandleModel(e.Now(), hash, certificate.Optional[certificate.Standings]{}, err)
-	})
+	e.host.After(max(writeTime, stepTime), func() { e.reportModel(fragments, err) })
+}
+
+func (e *modelExecutor) reportModel(fragments genesis.FragmentHashes, err error) {
+	e.replica.GetModels().HandleModel(e.Now(), fragments, certificate.Optional[certificate.Standings]{}, err)
 }
 
 func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
-	var delay time.Duration
-	err := e.writeError
-	if !e.hasBlob(load.Checkpoint) {
-		err = errNotStored
+	if err := e.writeError; err != nil {
+		e.host.After(0, func() { e.reportModel("", err) })
+		return
 	}
-	if err == nil {
-		e.disk.checkpoints[load.Round], delay = load.Checkpoint.Root, e.host.WriteDisk(e.getBlobSize(load.Checkpoint))
+	var missing aggregation.MissingFragmentsError
+	byteCount := 0
+	for index := range load.Source.Fragments.Len() {
+		switch fragment := load.Source.GetCheckpoint(index); {
+		case e.storesFragment(fragment) || e.current != nil && e.current.Fragments.Get(index) == fragment.Root:
+		case e.isComplete(fragment):
+			e.disk.partialFragments, byteCount = append(e.disk.partialFragments, fragment), byteCount+e.getBlobSize(fragment)
+		default:
+			missing.Indexes = append(missing.Indexes, index)
+		}
 	}
-	e.host.After(delay, func() {
-		e.replica.GetModels().HandleModel(e.Now(), load.Checkpoint.Root, certificate.Optional[certificate.Standings]{}, err)
-	})
+	if missing.Indexes != nil {
+		e.writeInSlices(byteCount, func() { e.reportModel("", &missing) })
+		return
+	}
+	e.disk.checkpoints[load.Round] = load.Source.Fragments
+	e.writeInSlices(byteCount, func() { e.reportModel(load.Source.Fragments, nil) })
 }

@@ -67,7 +67,7 @@ func (w *world) newNode(key *signing.PrivateKey, options simnet.HostOptions) *no
 		w.fail("node %d cannot initialize its disk: %v", n.id, err)
 	}
 	if w.genesis.IsActive(n.id) {
-		n.disk.checkpoints[0] = w.genesis.Model.InitialHash
+		n.disk.checkpoints[0] = w.genesis.InitialFragmentHashes()
 	}
 	return n
 }
@@ -84,7 +84,7 @@ func (n *node) start() {
 	n.replica, err = replica.New(n.Now(), replica.Options{
 		Key: n.key, Storage: n.storage, History: modelHistory{n.storage}, Model: n.models.current,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Factory: n.factory, Cache: &n.cache, Logger: n.newLogger().With("node", n.id),
-		Tuning: n.tunings[n.id],
+		Tuning: n.tunings[n.id], PartialCheckpointRound: n.models.getPartialCheckpointRound(),
 		LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})
 	if err != nil {
