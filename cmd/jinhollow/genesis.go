@@ -43,8 +43,9 @@ type genesisCreateCommand struct {
 
 // initialModel is the content to which a genesis file commits.
 type initialModel struct {
-	tensors []genesis.Tensor
-	state   *model.State
+	model.ImportedModel
+	// weights are set only for the built-in model.
+	weights []float32
 	recipe  []byte
 }
 
@@ -58,11 +59,11 @@ func (c *genesisCreateCommand) Run() error {
 	if err := file.Settings.Override(parseSettingValues(c.Set)); err != nil {
 		return inputErrorf("--set: %w", err)
 	}
-	initial, err := c.loadInitialModel(file.Settings.ProtocolVersion)
+	initial, err := c.loadInitialModel(model.NewImportOptions(file.Settings))
 	if err != nil {
 		return err
 	}
-	if file.Model, err = model.DescribeInitialState(file.Settings.ProtocolVersion, initial.tensors, initial.state, initial.recipe); err != nil {
+	if file.Model, err = initial.Describe(file.Settings.ProtocolVersion, initial.recipe); err != nil {
 		return inputError{err}
 	}
 	text, err := file.Encode()
@@ -98,7 +99,7 @@ func (c *genesisCreateCommand) loadMembers() ([]genesis.Member, error) {
 	return members, checkWeightsDeclared(nil, members)
 }
 
-func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, error) {
+func (c *genesisCreateCommand) loadInitialModel(options model.ImportOptions) (initialModel, error) {
 	recipe, err := readRecipe(c.Recipe)
 	if c.Recipe == "" {
 		recipe, err = deriveRecipe(c.Model, "")
@@ -116,8 +117,9 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 				return initialModel{}, inputErrorf("--recipe %s: %w", c.Recipe, err)
 			}
 		}
-		state, err := model.NewState(version, builtin.ListTensors(), builtin.BuildInitialWeights())
-		return initialModel{builtin.ListTensors(), state, builtin.Encode()}, err
+		weights := builtin.BuildInitialWeights()
+		imported, err := model.ImportWeights(builtin.ListTensors(), weights, options)
+		return initialModel{imported, weights, builtin.Encode()}, err
 	}
 	if err := huggingface.CheckTrainable(c.Model[0]); err != nil {
 		return initialModel{}, inputErrorf("--model: %w", err)
@@ -133,16 +135,16 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 	if err := c.declareTensors(files); err != nil {
 		return initialModel{}, err
 	}
-	tensors, state, err := model.ReadInitialState(files.NewReader(), version, nil)
+	imported, err := model.ImportInitialModel(files.NewReader(), options)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model %s: %w", strings.Join(c.Model, ", "), err)
 	}
-	for _, tensor := range tensors {
+	for _, tensor := range imported.Tensors {
 		if tensor.Kind == genesis.Alias {
 			fmt.Fprintf(os.Stderr, "tensor %q is an alias of %q\n", tensor.Name, tensor.Target)
 		}
 	}
-	return initialModel{tensors, state, recipe}, nil
+	return initialModel{imported, nil, recipe}, nil
 }
 
 func (c *genesisCreateCommand) hasDeclarations() bool { return len(c.Tie)+len(c.Local) > 0 }
@@ -167,7 +169,7 @@ func (c *genesisCreateCommand) declareTensors(files *safetensors.Files) error {
 
 func (m initialModel) writeFiles(directory string) error {
 	var encoded bytes.Buffer
-	if err := safetensors.Write(&encoded, m.tensors, m.state.GetWeights()); err != nil {
+	if err := safetensors.Write(&encoded, m.Tensors, m.weights); err != nil {
 		return err
 	}
 	recipePath := filepath.Join(directory, "recipe.json")

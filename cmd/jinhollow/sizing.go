@@ -42,7 +42,7 @@ func estimateSizing(config *genesis.Config) sizing {
 	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1})
 	updateBytes := float64(availability.GetCodecLayout(config, 1).GetUpdateSize())
 	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
-	aggregateBytes := float64(modelstore.GetAggregateSize(config))
+	aggregateBytes := float64(modelstore.GetAggregateSize(config, 1))
 	minCapacity, maxCapacity, totalCapacity := math.Inf(1), 0.0, 0.0
 	for _, participant := range config.FullNodes {
 		totalCapacity += config.CapacityMbit(participant)

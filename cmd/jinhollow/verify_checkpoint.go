@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -14,9 +13,9 @@ import (
 )
 
 // matchCheckpoint returns the rounds, among the verified documents of results, whose certified model is the checkpoint in file,
-// and the initial_hash of a run that the checkpoint founds.
+// and the initial_hash of a run of the same fragment_count that the checkpoint founds.
 func matchCheckpoint(config *genesis.Config, results []certificate.Result, file *os.File) ([]uint64, signing.Hash, error) {
-	tensors, state, err := model.ReadCheckpointFile(bufio.NewReader(file), genesis.ProtocolVersion)
+	imported, err := model.ImportCheckpointFile(file, model.ImportOptions{ProtocolVersion: genesis.ProtocolVersion})
 	if err != nil {
 		return nil, signing.Hash{}, fmt.Errorf("%s: %w", file.Name(), err)
 	}
@@ -24,22 +23,23 @@ func matchCheckpoint(config *genesis.Config, results []certificate.Result, file 
 	isSameTensor := func(a, b genesis.Tensor) bool {
 		return a.Name == b.Name && a.Kind == b.Kind && a.Target == b.Target && slices.Equal(a.Shape, b.Shape)
 	}
-	if !slices.EqualFunc(tensors, config.Model.Tensors, isSameTensor) {
+	if !slices.EqualFunc(imported.Tensors, config.Model.Tensors, isSameTensor) {
 		return nil, signing.Hash{}, fmt.Errorf("%s describes other tensors than the genesis file", file.Name())
 	}
 	var rounds []uint64
+	hash := imported.Hashes.ModelHash()
 	mismatch := errors.New("a checkpoint needs a round document with a model certificate")
 	for _, result := range results {
 		if result.ModelHash == nil {
 			continue
 		}
-		if *result.ModelHash == state.GetHash() {
+		if *result.ModelHash == hash {
 			rounds = append(rounds, result.Round)
 		}
-		mismatch = fmt.Errorf("%s has model hash %s, but round %d certifies %s", file.Name(), state.GetHash(), result.Round, *result.ModelHash)
+		mismatch = fmt.Errorf("%s has model hash %s, but round %d certifies %s", file.Name(), hash, result.Round, *result.ModelHash)
 	}
 	if len(rounds) == 0 {
 		return nil, signing.Hash{}, mismatch
 	}
-	return rounds, state.GetHash(), nil
+	return rounds, hash, nil
 }

@@ -86,8 +86,7 @@ func TestRollbackToFormatVersion1IsReported(t *testing.T) {
 	options := manualRoundOptions
 	options.Period = 30 * time.Second
 	options.EditGenesis = func(file *genesis.File) {
-		state := nodetest.Must(model.NewState(1, nodetest.Tensors, nodetest.BuildVector(0, 0, 1)))
-		file.Model = nodetest.Must(model.DescribeInitialState(1, nodetest.Tensors, state, []byte(nodetest.Recipe)))
+		file.Model = nodetest.Must(model.DescribeWeights(genesis.Settings{ProtocolVersion: 1}, nodetest.Tensors, nodetest.BuildVector(0, 0, 1), []byte(nodetest.Recipe)))
 		file.Settings.ProtocolVersion = 1
 	}
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {

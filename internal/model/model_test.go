@@ -318,7 +318,7 @@ func TestCheckpointVerifiesByChunkAndLoads(t *testing.T) {
 	for version := 1; version <= genesis.ProtocolVersion; version++ {
 		config := &genesis.Config{Settings: genesis.Settings{ProtocolVersion: version}, Model: genesis.Model{Tensors: tensors}}
 		state := must(NewState(version, tensors, generateValues(rand.New(rand.NewPCG(11, 12)), 100_000, 20)))
-		blob, downloaded := GetCheckpointBlob(config, 0), []byte{}
+		blob, downloaded := GetCheckpointBlob(config, 0, config.Fragment(0)), []byte{}
 		for index := range blob.GetChunkCount() {
 			start, end := blob.GetChunkRange(index)
 			downloaded = append(downloaded, state.GetCheckpoint()[start:end]...)
@@ -358,7 +358,7 @@ func FuzzCheckpointAndResult(f *testing.F) {
 		}
 		step := Step{ProtocolVersion: version, Rate: 2, Momentum: 0.99, Roster: newEqualRoster(4)}
 		state, err := LoadCheckpoint(slices.Clone(checkpoint), tensors)
-		if err != nil || validateInitialState(state, state.GetHash(), version) != nil || state.Apply([][]byte{result}, step) != nil {
+		if err != nil || state.version > 1 && validateValues(state.data[checkpointHeaderSize:], 0, state.GetParameterCount()) != nil || state.Apply([][]byte{result}, step) != nil {
 			return
 		}
 		if index := codec.FindNonFinite(state.GetWeights()); index >= 0 {

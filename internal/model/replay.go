@@ -51,6 +51,9 @@ func (r *Replay) AddRound(aggregate io.ReaderAt, rules Rules, step Step) error {
 	return nil
 }
 
+// HasRounds reports whether any added round changes Base.
+func (r *Replay) HasRounds() bool { return len(r.rounds) > 0 }
+
 // ReadAt implements io.ReaderAt.
 func (r *Replay) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(r.rounds) == 0 {

@@ -9,13 +9,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model/legacy"
+	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -42,10 +45,16 @@ const (
 	momentumSection
 )
 
-// GetCheckpointBlob returns the chunking of the checkpoint of a round that config
-// governs. Its Merkle root is the model hash. Round 0 has the first config.
-func GetCheckpointBlob(config *genesis.Config, round uint64) merkle.Blob {
-	return newCheckpointBlob(config.CheckpointFormat(round), config.Model.ParameterCount())
+// GetCheckpointBlob returns the chunking of a fragment's checkpoint after a round that config
+// governs. Its Merkle root is the fragment's hash. Round 0 has the first config.
+func GetCheckpointBlob(config *genesis.Config, round uint64, fragment genesis.Fragment) merkle.Blob {
+	return newCheckpointBlob(config.CheckpointFormat(round), fragment.ParameterCount())
+}
+
+// GetCheckpointSize returns the bytes of the checkpoints of all fragments.
+func GetCheckpointSize(config *genesis.Config, round uint64) int64 {
+	otherHeaderBytes := checkpointHeaderSize * int64(config.Settings.GetFragmentCount()-1)
+	return newCheckpointBlob(config.CheckpointFormat(round), config.Model.ParameterCount()).Size + otherHeaderBytes
 }
 
 func newCheckpointBlob(version, parameterCount int) merkle.Blob {
@@ -56,7 +65,7 @@ func newCheckpointBlob(version, parameterCount int) merkle.Blob {
 	return merkle.Blob{Context: fmt.Appendf(nil, "jinhollow/checkpoint/v%d", version), Size: size, ChunkSize: CheckpointChunkSize}
 }
 
-// State is the weights and the outer momentum: 8 bytes per parameter. Apply modifies
+// State is the weights and the outer momentum of one fragment: 8 bytes per parameter. Apply modifies
 // it in place and must not overlap any other use. All other methods are safe for concurrent use.
 type State struct {
 	data    []byte
@@ -84,6 +93,12 @@ func allocateState(version int, layout codec.Layout) *State {
 func makeCheckpointPrefix(version, parameterCount int) []byte {
 	prefix := binary.LittleEndian.AppendUint32([]byte(checkpointMagic), uint32(version))
 	return binary.LittleEndian.AppendUint64(prefix, uint64(parameterCount))
+}
+
+func makeCheckpointHeader(version, parameterCount int) []byte {
+	header := make([]byte, checkpointHeaderSize)
+	copy(header, makeCheckpointPrefix(version, parameterCount))
+	return header
 }
 
 // NewState returns the State of round 0 for a genesis file's protocol version and tensors. Every weight must be finite.
@@ -138,6 +153,35 @@ func LoadCheckpoint(checkpoint []byte, tensors []genesis.Tensor) (*State, error)
 	return state, nil
 }
 
+// ReadState is LoadCheckpoint for the checkpoint in contents, which it reads into the capacity of buffer. It reads and hashes on all cores.
+func ReadState(contents io.ReaderAt, blob merkle.Blob, tensors []genesis.Tensor, buffer []byte) (*State, error) {
+	data, leaves := buffer[:blob.Size], make([]signing.Hash, blob.GetChunkCount())
+	var failure atomic.Pointer[error]
+	parallel.ForEach(len(leaves), func(index int) {
+		if failure.Load() != nil {
+			return
+		}
+		start, end := blob.GetChunkRange(index)
+		if err := readFullAt(contents, data[start:end], start); err != nil {
+			failure.Store(&err)
+		}
+		leaves[index] = blob.HashChunk(index, data[start:end])
+	})
+	if err := failure.Load(); err != nil {
+		return nil, *err
+	}
+	state, err := LoadCheckpoint(data, tensors)
+	if err == nil {
+		state.getTree = sync.OnceValue(func() *merkle.Tree { return merkle.NewTree(leaves) })
+	}
+	return state, err
+}
+
+// NewReader returns a reader of GetCheckpoint.
+func (s *State) NewReader() *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(s.data), 0, int64(len(s.data)))
+}
+
 // GetCheckpoint returns the encoding of s without a copy. The caller must not
 // modify it, and Apply overwrites it.
 func (s *State) GetCheckpoint() []byte { return s.data }
@@ -154,7 +198,7 @@ func (s *State) GetParameterCount() int { return s.layout.GetParameterCount() }
 // GetTree returns the Merkle tree of the checkpoint. It is cached until the next Apply.
 func (s *State) GetTree() *merkle.Tree { return s.getTree() }
 
-// GetHash returns the model hash.
+// GetHash returns the fragment's hash.
 func (s *State) GetHash() signing.Hash { return s.GetTree().GetRoot() }
 
 // getSection returns the bytes of a vector. It requires version 2.

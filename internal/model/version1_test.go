@@ -75,8 +75,8 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 		t.Error("a step of version 1 applies to a migrated state, expected an error")
 	}
 	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.GetHash(), 3: state.GetHash(), 4: run.Rounds[len(run.Rounds)-1].Hash} {
-		_, initial, err := ReadInitialState(bytes.NewReader(run.CheckpointFile), version, nil)
-		if err != nil || initial.GetHash() != expected {
+		initial, err := ImportInitialModel(bytes.NewReader(run.CheckpointFile), ImportOptions{ProtocolVersion: version})
+		if err != nil || initial.Hashes.ModelHash() != expected {
 			t.Errorf("the checkpoint file does not give model hash %s under version %d (error %v)", expected, version, err)
 		}
 	}

@@ -51,7 +51,7 @@ func (s *Store) backfillFiles() {
 	for s.ctx.Err() == nil {
 		select {
 		case round := <-s.finalizedRounds:
-			b.budget.Refund(backfillBudgetShare * budgetPerRound * float64(round-min(round, b.round)))
+			b.budget.Refund(backfillBudgetShare * getBudgetPerRound(len(s.fragments)) * float64(round-min(round, b.round)))
 			b.round = round
 		case <-retryTimer:
 		case <-s.ctx.Done():
@@ -70,15 +70,20 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 		return delay
 	}
 	var missing []fileID
+	var requiredPins []uint64
 	self, isMember := head.Config.FindParticipant(s.options.Key)
 	if isMember && head.Config.IsFull(self) {
-		missing = append(s.listMissingPins(), s.listMissingFiles(b.round)...)
+		if s.options.ListRequiredPins != nil {
+			requiredPins = s.options.ListRequiredPins()
+		}
+		missing = s.listMissingFiles(b.round)
 	} else {
 		missing = s.listMissingHandoverFiles(head.Config, b.round)
 	}
+	missing = append(s.listMissingPins(requiredPins), missing...)
 	limit := backfillLimit
 	if !isMember { // A removed node finalizes no rounds, so each round_period counts as one.
-		limit.Rate += backfillBudgetShare * budgetPerRound / head.Config.Settings.Period().Seconds()
+		limit.Rate += backfillBudgetShare * getBudgetPerRound(len(s.fragments)) / head.Config.Settings.Period().Seconds()
 	}
 	maps.DeleteFunc(b.retries, func(id fileID, _ fetch.Backoff) bool { return !slices.Contains(missing, id) })
 	for _, id := range missing {
@@ -95,16 +100,16 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 		if budgetDelay := b.budget.GetDelay(now, limit, cost); budgetDelay > 0 && id.kind != Pinned {
 			return budgetDelay
 		}
-		if id.kind == Pinned {
+		if id.kind == Pinned && slices.Contains(requiredPins, id.round) {
 			s.files.allowPin(id.round)
 		}
 		err := s.replaceFile(s.ctx, id)
 		if !errors.Is(err, ErrUnavailable) { // A peer also charges a download that the node then fails to store.
 			b.budget.Charge(now, limit, cost)
 		}
-		if err == nil && id.kind == Checkpoint && id.round < aggregation.GetOldestServedCheckpoint(s.history.GetConfig(0), b.round) {
+		if err == nil && id.kind == Checkpoint && id.round < aggregation.GetOldestServedCheckpoint(s.genesis, b.round) {
 			// The checkpoint may displace another.
-			err = s.pruneFiles(aggregation.RoundDownToCheckpoint(s.history.GetConfig(0), s.options.Chain.GetHead().CertifiedRound))
+			err = s.pruneFiles(aggregation.RoundDownToCheckpoint(s.genesis, s.options.Chain.GetHead().CertifiedRound))
 		}
 		if err != nil {
 			s.options.Logger.Debug("fetch a missing model file", "file", id, "error", err)
@@ -119,22 +124,18 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 // getBudgetCost returns what a peer charges for the contents of id.
 func (s *Store) getBudgetCost(id fileID) float64 {
 	config := s.history.GetConfig(id.round)
-	checkpointBytes := model.GetCheckpointBlob(config, config.FirstRound).Size
+	size := model.GetCheckpointBlob(config, config.FirstRound, s.fragments[id.fragment]).Size
 	if id.kind == Aggregate {
-		return convertToBudgetUnits(GetAggregateSize(config), checkpointBytes)
+		size = GetAggregateSize(config, id.round)
 	}
-	return convertToBudgetUnits(checkpointBytes, checkpointBytes)
+	return convertToBudgetUnits(size, model.GetCheckpointSize(config, config.FirstRound))
 }
 
-// listMissingPins returns the required pins that are not stored. Peers keep an approval when its signer loses its disk.
-func (s *Store) listMissingPins() (missing []fileID) {
-	if s.options.ListRequiredPins == nil {
-		return nil
-	}
-	for _, round := range s.options.ListRequiredPins() {
-		if !s.files.Exists(Pinned, round) {
-			missing = append(missing, fileID{Pinned, round})
-		}
+// listMissingPins returns the files that the required pins and the incomplete ones lack. Peers keep an approval when its signer loses its disk.
+func (s *Store) listMissingPins(requiredRounds []uint64) (missing []fileID) {
+	pinnedRounds, _ := s.ListPins()
+	for _, round := range slices.Concat(requiredRounds, pinnedRounds) {
+		missing = append(missing, s.listAbsentFragments(Pinned, round)...)
 	}
 	return missing
 }
@@ -152,40 +153,40 @@ func (s *Store) listMissingHandoverFiles(config *genesis.Config, round uint64) [
 
 // listMissingFiles returns the files that pruneFiles would have kept through round and that are not stored, most durable first.
 func (s *Store) listMissingFiles(round uint64) []fileID {
-	stored, err := s.files.List(Checkpoint)
+	stored, err := s.listCheckpoints()
 	if err != nil {
 		return nil
 	}
-	base, checkpointRound := aggregation.GetOldestServedCheckpoint(s.history.GetConfig(0), round), aggregation.RoundDownToCheckpoint(s.history.GetConfig(0), round)
-	firstRecentRound := aggregation.RoundDownToCheckpoint(s.history.GetConfig(0), checkpointRound-min(checkpointRound, s.getRecentCount(round)))
+	base, checkpointRound := aggregation.GetOldestServedCheckpoint(s.genesis, round), aggregation.RoundDownToCheckpoint(s.genesis, round)
+	firstRecentRound := aggregation.RoundDownToCheckpoint(s.genesis, checkpointRound-min(checkpointRound, s.getRecentCount(round)))
 	// The checkpoint of a rollback or a skip can be a later base, and pruneFiles treats all before it as old.
 	firstRecentRound = max(firstRecentRound, s.findRecentBase(stored, checkpointRound))
 	pauses := s.history.listPauses(checkpointRound)
-	candidates := listRetainableCheckpoints(base, pauses)
+	candidates := listRetainableCheckpoints(base, aggregation.GetCheckpointInterval(s.genesis), pauses)
 
 	// Peers may have pruned any candidate, so only the stored ones that retention prefers to it count against the budget.
-	missing, freeCount := []fileID{{Checkpoint, 0}}, s.getMaxOldCount(round)
-	for _, checkpoint := range pruneCheckpoints(candidates, checkpointRound, pauses, len(candidates)) {
+	missing, freeCount := s.listFragments(Checkpoint, 0), s.getMaxOldCount(round)
+	for _, checkpoint := range pruneCheckpoints(candidates, checkpointRound, uint64(len(s.fragments)), pauses, len(candidates)) {
 		if isOld := checkpoint < firstRecentRound; isOld && slices.Contains(stored, checkpoint) {
 			freeCount--
 		} else if !isOld || freeCount > 0 {
-			missing = append(missing, fileID{Checkpoint, checkpoint})
+			missing = append(missing, s.listFragments(Checkpoint, checkpoint)...)
 		}
 	}
 	for recent := max(base, 1); recent <= round; recent++ {
-		aggregate, err := s.getCertifiedBlob(fileID{Aggregate, recent})
+		aggregate, err := s.getCertifiedBlob(newAggregateID(recent))
 		if err != nil {
 			continue
 		}
 		if recent > base && !aggregate.Root.IsZero() {
-			missing = append(missing, fileID{Aggregate, recent})
+			missing = append(missing, newAggregateID(recent))
 		}
 		// A rollback or a skip has a checkpoint in place of an aggregate.
-		if recent%aggregation.CheckpointCycles == 0 || aggregate.Root.IsZero() {
-			missing = append(missing, fileID{Checkpoint, recent})
+		if recent%aggregation.GetCheckpointInterval(s.genesis) == 0 || aggregate.Root.IsZero() {
+			missing = append(missing, s.listFragments(Checkpoint, recent)...)
 		}
 	}
-	missing = slices.DeleteFunc(missing, func(id fileID) bool { return s.files.Exists(id.kind, id.round) })
+	missing = slices.DeleteFunc(missing, s.files.exists)
 	return append(missing, s.listMissingOfLastInterval(firstRecentRound, base)...)
 }
 
@@ -194,20 +195,20 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 func (s *Store) listMissingOfLastInterval(firstRound, lastRound uint64) (missing []fileID) {
 	nextHasAggregate := false
 	for round := lastRound; round >= max(firstRound, 1); round-- {
-		hasAggregate, isIntervalStart := s.files.Exists(Aggregate, round), round%aggregation.CheckpointCycles == 0
+		hasAggregate, isIntervalStart := s.files.exists(newAggregateID(round)), round%aggregation.GetCheckpointInterval(s.genesis) == 0
 		isAggregateStored := hasAggregate
 		if !isAggregateStored {
-			aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round})
+			aggregate, err := s.getCertifiedBlob(newAggregateID(round))
 			hasAggregate = err == nil && !aggregate.Root.IsZero()
 		}
-		if nextHasAggregate && (isIntervalStart || !hasAggregate) && !s.files.Exists(Checkpoint, round) {
-			missing = append(missing, fileID{Checkpoint, round})
+		if nextHasAggregate && (isIntervalStart || !hasAggregate) {
+			missing = append(missing, s.listAbsentFragments(Checkpoint, round)...)
 		}
 		if isIntervalStart && len(missing) > 0 {
 			break
 		}
 		if nextHasAggregate = hasAggregate; hasAggregate && !isAggregateStored && round > firstRound {
-			missing = append(missing, fileID{Aggregate, round})
+			missing = append(missing, newAggregateID(round))
 		}
 	}
 	return missing
@@ -215,13 +216,13 @@ func (s *Store) listMissingOfLastInterval(firstRound, lastRound uint64) (missing
 
 // listRetainableCheckpoints returns, in ascending order, a superset of the checkpoints before base that
 // pruneCheckpoints keeps in any round from base on.
-func listRetainableCheckpoints(base uint64, pauses pauses) (checkpoints []uint64) {
+func listRetainableCheckpoints(base, minInterval uint64, pauses pauses) (checkpoints []uint64) {
 	endRounds := []uint64{base}
 	for _, pause := range pauses {
 		endRounds = append(endRounds, min(pause.firstRound, base))
 	}
 	for _, endRound := range endRounds {
-		for interval := uint64(aggregation.CheckpointCycles); interval < endRound; interval *= 2 {
+		for interval := minInterval; interval < endRound; interval *= 2 {
 			newest := (endRound - 1) / interval * interval
 			for index := range min(maxRelativeAge, newest/interval) {
 				checkpoints = append(checkpoints, newest-index*interval)

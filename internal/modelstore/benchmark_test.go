@@ -91,11 +91,13 @@ func BenchmarkStepModel(b *testing.B) {
 	s, job, weights := newBenchmarkStore(b, 4, targetStripeCount)
 	parts := make([][]byte, targetStripeCount)
 	for index := range parts {
-		parts[index], _ = must(s.computePart(job, aggregation.Blob{Index: uint8(index)})).GetContents()
+		parts[index], _ = must(s.computePart(job, aggregation.Blob{Index: uint8(index), Round: 1})).GetContents()
 	}
 	// The copy has no untouched pages, whose faults only round 1 would pay.
-	s.current.Put(0, must(model.NewState(genesis.ProtocolVersion, job.Config.Model.Tensors, weights)).Clone())
+	state := must(model.NewState(genesis.ProtocolVersion, job.Config.Model.Tensors, weights)).Clone()
+	s.current.put(0, state)
+	hashes := genesis.NewFragmentHashes(state.GetHash())
 	for b.Loop() {
-		s.current.Put(0, must(s.stepModel(&aggregation.Step{Round: 1}, parts)))
+		hashes = must(s.stepModel(aggregation.NewModel(0, hashes), &aggregation.Step{Round: 1}, parts))
 	}
 }

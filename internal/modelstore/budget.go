@@ -10,10 +10,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-// A peer's budget is measured in checkpoints. An aggregate has about a sixteenth of that size.
+// A peer's budget is measured in checkpoints. The aggregates of a cycle have at most about a sixteenth of that size.
 const (
 	budgetCapacity = 4
-	budgetPerRound = 0.25
+	budgetPerCycle = 0.25
 	// budgetRefillTime adds one checkpoint, also while no round finishes.
 	budgetRefillTime = 10 * time.Minute
 	// reserveRefillTime adds one checkpoint to the reserve, which all full nodes share from reserveDelay after a
@@ -43,6 +43,8 @@ type chunkID struct {
 
 // budgets bounds the bytes that each peer downloads. It is safe for concurrent use.
 type budgets struct {
+	fragmentCount int
+
 	mutex sync.Mutex
 	peers map[genesis.Participant]*budget
 	// reserve pays for the peers whose own budget is spent. Its times count from createdAt.
@@ -79,7 +81,7 @@ func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Parti
 	}
 	own := b.peers[peer]
 	certifiedRound = max(certifiedRound, own.round)
-	own.checkpoints.Refund(float64(certifiedRound-own.round) * budgetPerRound)
+	own.checkpoints.Refund(float64(certifiedRound-own.round) * getBudgetPerRound(b.fragmentCount))
 	own.age, own.round = now.Sub(own.createdAt), certifiedRound
 	if now.Sub(own.windowStart) >= repeatWindow {
 		own.windowStart, own.repeatCounts = now, map[chunkID]int{}
@@ -106,6 +108,10 @@ func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int,
 	if len(own.repeatCounts) < maxTrackedChunks || own.repeatCounts[chunk] > 0 {
 		own.repeatCounts[chunk]++
 	}
+}
+
+func getBudgetPerRound(fragmentCount int) float64 {
+	return budgetPerCycle / float64(max(fragmentCount, 1))
 }
 
 func convertToBudgetUnits(byteCount, checkpointBytes int64) float64 {

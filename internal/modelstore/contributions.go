@@ -12,7 +12,7 @@ import (
 // certified without an aggregate has none. It returns ErrPruned if the node does not store the aggregate or it
 // records no contributions, and ErrUnavailable until a damaged one is repaired.
 func (s *Store) ListContributions(round uint64) ([]model.Contribution, error) {
-	if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round}); err != nil || aggregate.Root.IsZero() {
+	if aggregate, err := s.getCertifiedBlob(newAggregateID(round)); err != nil || aggregate.Root.IsZero() {
 		return []model.Contribution{}, err
 	}
 	rules := newRules(s.history.GetConfig(round), round)
@@ -25,20 +25,20 @@ func (s *Store) ListContributions(round uint64) ([]model.Contribution, error) {
 // ReadSketches reads the sketches of the updates of round from the stored aggregate. It fails as ListContributions does,
 // and a round without an aggregate has empty ones.
 func (s *Store) ReadSketches(round uint64) (model.Sketches, error) {
-	if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round}); err != nil || aggregate.Root.IsZero() {
+	if aggregate, err := s.getCertifiedBlob(newAggregateID(round)); err != nil || aggregate.Root.IsZero() {
 		return model.Sketches{}, err
 	}
 	return readAggregate(s, round, newRules(s.history.GetConfig(round), round).ReadSketches)
 }
 
 func readAggregate[T any](s *Store, round uint64, read func(io.ReaderAt) (T, error)) (none T, _ error) {
-	stored := &storedModel{store: s}
+	stored := &storedFragment{store: s, verification: verifyAggregates}
 	defer stored.close()
-	file, damaged := stored.openFirst(round, Aggregate)
+	id, damaged := stored.openFirst(newAggregateID(round))
 	if len(damaged) > 0 {
 		return none, fmt.Errorf("the aggregate of round %d is damaged, and %w until a peer has supplied it", round, ErrUnavailable)
-	} else if file == nil {
+	} else if id.kind == "" {
 		return none, fmt.Errorf("the aggregate of round %d is %w", round, ErrPruned)
 	}
-	return read(file)
+	return read(stored.files[id])
 }

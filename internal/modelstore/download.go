@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"bufio"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -18,15 +19,16 @@ import (
 // heldBlob is a blob that the machine has not released, or that a job still uses.
 type heldBlob struct {
 	*blob.Buffer
+	id aggregation.Blob
 	// file is nil for a blob in memory.
 	file *downloadFile
 	// users is incremented only on the goroutine that calls Execute, and before the release.
 	users sync.WaitGroup
 }
 
-// startDownload returns an empty blob. That of a checkpoint is on the disk, so that a node never holds two models.
+// startDownload returns an empty blob. That of a checkpoint is on the disk, so that a node never holds two fragments.
 func (s *Store) startDownload(id aggregation.Blob) *heldBlob {
-	held := &heldBlob{Buffer: blob.NewBuffer(s.history.getLayout(id), id.Root)}
+	held := &heldBlob{Buffer: blob.NewBuffer(s.history.getLayout(id), id.Root), id: id}
 	if id.Kind == aggregation.BlobCheckpoint {
 		held.file = &downloadFile{store: s}
 		held.Storage = held.file
@@ -42,7 +44,9 @@ func (h *heldBlob) close() {
 	}
 }
 
-func (h *heldBlob) newReader() io.Reader { return io.NewSectionReader(h, 0, h.Layout.Size) }
+func (h *heldBlob) newReader() io.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(h, 0, h.Layout.Size), aggregation.ChunkBytes)
+}
 
 // retryFailedWrite returns an error while the blob's file refuses a chunk that it has refused before.
 func (h *heldBlob) retryFailedWrite() error {
@@ -117,7 +121,11 @@ func (d *downloadFile) WriteAt(data []byte, offset int64) (count int, err error)
 }
 
 func (d *downloadFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return d.file.ReadAt(buffer, offset)
+	count, err := d.file.ReadAt(buffer, offset)
+	if count < len(buffer) {
+		return count, sourceError{fmt.Errorf("read a downloaded chunk: %w", err)}
+	}
+	return count, nil
 }
 
 var errDownloadNotStored = errors.New("store a downloaded chunk")

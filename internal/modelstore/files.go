@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,29 +15,60 @@ import (
 
 const directory = "models"
 
-// Kind is the type of a stored file, and the prefix of its name.
+// Kind is the type of a stored file, and the prefix of its name. No file changes once it has its name, so names of the same
+// contents are hard links.
 type Kind string
 
 const (
-	// Checkpoint is a model.State. Retention thins these.
+	// Checkpoint is the model.State of one fragment of a model that is stored whole. Retention thins these.
 	Checkpoint Kind = "checkpoint"
-	// Pinned is a model.State that is kept until it is unpinned.
+	// Pinned is a Checkpoint that is kept until it is unpinned.
 	Pinned Kind = "pinned"
+	// Latest is the model.State of the fragment that a round has stepped, until the fragment's next round.
+	Latest Kind = "latest"
 	// Aggregate is the concatenated stripe results of a round.
 	Aggregate Kind = "aggregate"
 )
 
-// checkpointKinds are the kinds of file that hold a model.
+// checkpointKinds are the kinds of file that hold whole models.
 var checkpointKinds = []Kind{Checkpoint, Pinned}
 
 type fileID struct {
 	kind  Kind
 	round uint64
+	// fragment is 0 for an Aggregate.
+	fragment uint8
 }
 
-func (id fileID) String() string { return FormatName(id.kind, id.round) }
+func newAggregateID(round uint64) fileID { return fileID{kind: Aggregate, round: round} }
 
-// Files is the directory of checkpoints and aggregates. It is safe for concurrent use.
+// String returns the name of the file in the data directory.
+func (id fileID) String() string {
+	if id.fragment == 0 {
+		return fmt.Sprintf("%s/%s-%d", directory, id.kind, id.round)
+	}
+	return fmt.Sprintf("%s/%s-%d.%d", directory, id.kind, id.round, id.fragment)
+}
+
+// parseFileID inverts fileID.String, for a name without its directory.
+func parseFileID(name string) (id fileID, isValid bool) {
+	kind, numbers, _ := strings.Cut(name, "-")
+	roundText, fragmentText, _ := strings.Cut(numbers, ".")
+	round, _ := strconv.ParseUint(roundText, 10, 64)
+	fragment, _ := strconv.ParseUint(fragmentText, 10, 8)
+	id = fileID{Kind(kind), round, uint8(fragment)}
+	return id, id.String() == directory+"/"+name
+}
+
+// FormatName returns the name in the data directory of an aggregate, or of fragment 0.
+func FormatName(kind Kind, round uint64) string { return FormatFragmentName(kind, round, 0) }
+
+// FormatFragmentName returns the name of a fragment's file in the data directory.
+func FormatFragmentName(kind Kind, round uint64, fragment int) string {
+	return fileID{kind, round, uint8(fragment)}.String()
+}
+
+// Files is the directory of fragments and aggregates. It is safe for concurrent use.
 type Files struct {
 	fileSystem store.FS
 	// writeSlots admits one writer per kind, so that a pin never delays an aggregate.
@@ -57,46 +89,69 @@ func OpenFiles(fileSystem store.FS) (*Files, error) {
 		}
 	}
 	files := &Files{fileSystem: fileSystem, writeSlots: map[Kind]chan struct{}{}, removedPins: map[uint64]bool{}}
-	for _, kind := range []Kind{Checkpoint, Pinned, Aggregate} {
+	for _, kind := range []Kind{Checkpoint, Pinned, Latest, Aggregate} {
 		files.writeSlots[kind] = make(chan struct{}, 1)
 	}
 	return files, err
 }
 
-// FormatName returns the name of a file in the data directory.
-func FormatName(kind Kind, round uint64) string {
-	return fmt.Sprintf("%s/%s-%d", directory, kind, round)
-}
-
-// List returns the rounds that have a file of kind, in ascending order.
-func (f *Files) List(kind Kind) ([]uint64, error) {
+// listFiles returns the files of any of kinds, in ascending order of their rounds.
+func (f *Files) listFiles(kinds ...Kind) ([]fileID, error) {
 	names, err := f.fileSystem.ReadDir(directory)
-	var rounds []uint64
+	var ids []fileID
 	for _, name := range names {
-		suffix, hasPrefix := strings.CutPrefix(name, string(kind)+"-")
-		if round, err := strconv.ParseUint(suffix, 10, 64); hasPrefix && err == nil {
-			rounds = append(rounds, round)
+		if id, isValid := parseFileID(name); isValid && slices.Contains(kinds, id.kind) {
+			ids = append(ids, id)
 		}
 	}
-	slices.Sort(rounds)
+	slices.SortStableFunc(ids, func(a, b fileID) int { return cmp.Compare(a.round, b.round) })
+	return ids, err
+}
+
+// List returns the rounds that have any file of kind, in ascending order.
+func (f *Files) List(kind Kind) ([]uint64, error) { return f.listRounds(1, kind) }
+
+// listRounds returns, in ascending order, the rounds that have files of any of kinds for at least fragmentCount fragments.
+func (f *Files) listRounds(fragmentCount int, kinds ...Kind) (rounds []uint64, _ error) {
+	ids, err := f.listFiles(kinds...)
+	fragments := map[uint8]bool{}
+	for index, id := range ids {
+		fragments[id.fragment] = true
+		if index+1 == len(ids) || ids[index+1].round != id.round {
+			if len(fragments) >= fragmentCount {
+				rounds = append(rounds, id.round)
+			}
+			clear(fragments)
+		}
+	}
 	return rounds, err
 }
 
-// Write durably stores the concatenation of segments.
-func (f *Files) Write(kind Kind, round uint64, segments ...[]byte) error {
-	return f.Copy(kind, round, store.ConcatReader(segments...))
-}
-
-// Copy durably stores contents.
-func (f *Files) Copy(kind Kind, round uint64, contents io.Reader) error {
+// runWrite calls write with the write slot of kind.
+func (f *Files) runWrite(kind Kind, round uint64, write func() error) error {
 	defer f.acquireWriteSlot(kind)()
 	if kind == Pinned && f.removedPins[round] {
 		return fmt.Errorf("the pin of round %d is %w: it was removed meanwhile", round, ErrUnavailable)
 	}
-	if err := store.CopyFileAtomic(f.fileSystem, FormatName(kind, round), contents); err != nil {
+	if err := write(); err != nil {
 		return fmt.Errorf("store %s of round %d: %w", kind, round, err)
 	}
 	return nil
+}
+
+// Write durably stores the concatenation of segments as an aggregate, or as fragment 0.
+func (f *Files) Write(kind Kind, round uint64, segments ...[]byte) error {
+	return f.copy(fileID{kind, round, 0}, store.ConcatReader(segments...))
+}
+
+// copy durably stores contents.
+func (f *Files) copy(id fileID, contents io.Reader) error {
+	return f.runWrite(id.kind, id.round, func() error { return store.CopyFileAtomic(f.fileSystem, id.String(), contents) })
+}
+
+// link durably makes id a name of the file source.
+func (f *Files) link(source, id fileID) error {
+	return f.runWrite(id.kind, id.round, func() error { return store.LinkFileAtomic(f.fileSystem, source.String(), id.String()) })
 }
 
 func (f *Files) acquireWriteSlot(kind Kind) (release func()) {
@@ -104,10 +159,10 @@ func (f *Files) acquireWriteSlot(kind Kind) (release func()) {
 	return func() { <-f.writeSlots[kind] }
 }
 
-// removePin deletes a pin, and makes Copy refuse it until allowPin.
-func (f *Files) removePin(round uint64) error {
+// removePin deletes the files of a pin, and refuses to store any until allowPin.
+func (f *Files) removePin(round uint64, remove func() error) error {
 	defer f.acquireWriteSlot(Pinned)()
-	err := f.Remove(Pinned, round)
+	err := remove()
 	if err == nil {
 		f.removedPins[round] = true
 	}
@@ -119,28 +174,16 @@ func (f *Files) allowPin(round uint64) {
 	delete(f.removedPins, round)
 }
 
-// Read returns the contents of a file, or an error that matches fs.ErrNotExist.
-func (f *Files) Read(kind Kind, round uint64) ([]byte, error) {
-	return store.ReadFile(f.fileSystem, FormatName(kind, round))
+// open opens a file for reading. It stays readable after its removal.
+func (f *Files) open(id fileID) (store.File, error) {
+	return f.fileSystem.OpenFile(id.String(), os.O_RDONLY)
 }
 
-// Open opens a file for reading. It stays readable after its removal.
-func (f *Files) Open(kind Kind, round uint64) (store.File, error) {
-	return f.fileSystem.OpenFile(FormatName(kind, round), os.O_RDONLY)
-}
+// exists reports whether a file may be stored.
+func (f *Files) exists(id fileID) bool { return store.HasFile(f.fileSystem, id.String()) }
 
-// Exists reports whether a file is stored.
-func (f *Files) Exists(kind Kind, round uint64) bool {
-	return store.HasFile(f.fileSystem, FormatName(kind, round))
-}
-
-// isListed reports whether a file is known to be stored. Unlike Exists, it is false after an error.
+// isListed reports whether a file is known to be stored. Unlike exists, it is false after an error.
 func (f *Files) isListed(id fileID) bool {
-	rounds, _ := f.List(id.kind)
-	return slices.Contains(rounds, id.round)
-}
-
-// Remove deletes a file if it exists.
-func (f *Files) Remove(kind Kind, round uint64) error {
-	return f.fileSystem.RemoveAll(FormatName(kind, round))
+	ids, _ := f.listFiles(id.kind)
+	return slices.Contains(ids, id)
 }

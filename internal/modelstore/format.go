@@ -16,7 +16,7 @@ import (
 func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	switch id.Kind {
 	case aggregation.BlobCheckpoint:
-		return model.GetCheckpointBlob(config, id.Round)
+		return model.GetCheckpointBlob(config, id.Round, config.Fragments()[id.Index])
 	case aggregation.BlobManifest:
 		return aggregation.GetManifestLayout(config, id.Round)
 	}
@@ -31,10 +31,11 @@ func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	return layout
 }
 
-// GetAggregateSize returns the bytes of an aggregate under config.
-func GetAggregateSize(config *genesis.Config) (size int64) {
-	for index := range aggregation.GetPartCount(config) {
-		size += GetLayout(config, aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index)}).Size
+// GetAggregateSize returns the bytes of the aggregate of a round in which config is in force.
+func GetAggregateSize(config *genesis.Config, round uint64) (size int64) {
+	rules := newRules(config, round)
+	for stripe := range availability.GetStripeCount(config) {
+		size += int64(rules.GetResultSize(stripe))
 	}
 	return size
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
 
@@ -17,8 +18,8 @@ type leases struct {
 }
 
 // renewLease says that a chunk of blobRound was served when certifiedRound was the node's last.
-func (l *leases) renewLease(blobRound, certifiedRound uint64) {
-	if blobRound == 0 || blobRound+aggregation.CheckpointCycles > certifiedRound || blobRound+aggregation.MaxCatchUpCycles < certifiedRound {
+func (l *leases) renewLease(config *genesis.Config, blobRound, certifiedRound uint64) {
+	if blobRound == 0 || blobRound+aggregation.GetCheckpointInterval(config) > certifiedRound || blobRound+aggregation.GetMaxCatchUpRounds(config) < certifiedRound {
 		return
 	}
 	l.mutex.Lock()
@@ -30,11 +31,11 @@ func (l *leases) renewLease(blobRound, certifiedRound uint64) {
 }
 
 // listLeasedRounds returns the rounds that peers still need in round.
-func (l *leases) listLeasedRounds(round uint64) []uint64 {
+func (l *leases) listLeasedRounds(config *genesis.Config, round uint64) []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.servedRounds, func(blobRound, servedRound uint64) bool {
-		return servedRound+aggregation.ServedCycles <= round || blobRound+aggregation.MaxCatchUpCycles < round
+		return servedRound+aggregation.GetServedRounds(config) <= round || blobRound+aggregation.GetMaxCatchUpRounds(config) < round
 	})
 	return slices.Collect(maps.Keys(l.servedRounds))
 }

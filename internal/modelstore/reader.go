@@ -4,108 +4,163 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Reader is the certified checkpoint of one round as a stream. It holds one chunk in memory. It copies from the current
-// model while that is the round's, and otherwise replays the files and verifies each chunk.
+// Reader is a certified checkpoint. It holds one chunk per fragment in memory.
 type Reader struct {
-	store *Store
-	round uint64
-	// section has the certified tree.
-	section
-	// stored may be nil until a chunk is not in memory.
-	stored         *storedModel
-	nextChunk      int
-	buffer, unread []byte
+	*io.SectionReader
+	// Tensors make up the checkpoint's parameter vector, and Hashes are those of its fragments.
+	Tensors   []genesis.Tensor
+	Hashes    genesis.FragmentHashes
+	fragments []*fragmentReader
 }
 
-// OpenModel returns the certified model after round. It first fetches the files that are damaged or missing.
+// OpenModel returns the whole model after round, as model.JoinFragments does. It first fetches the files that are damaged or
+// missing. ctx also covers the repair of damage that a read finds.
 func (s *Store) OpenModel(ctx context.Context, round uint64) (*Reader, error) {
-	reader := &Reader{store: s, round: round, buffer: make([]byte, model.CheckpointChunkSize)}
-	if state, release := s.current.Acquire(round); state != nil {
-		reader.section = section{layout: state.GetBlob(), tree: state.GetTree()}
-		release()
-		// Retention may delete the files before a slow reader needs them. If one is missing, fillChunk tries again.
-		if reader.stored = (&storedModel{store: s, isReadVerified: true}); reader.stored.open(ctx, round) != nil {
-			reader.Close()
-		}
-		return reader, nil
-	}
-	checkpoint, err := s.getCertifiedBlob(fileID{Checkpoint, round})
+	certified, err := s.getCertifiedModel(round)
 	if err != nil {
 		return nil, err
 	}
-	reader.layout = s.history.getLayout(checkpoint)
-	// A result with the certified hash makes a check of its checkpoint unnecessary.
-	for _, mustRepair := range []bool{false, true} {
-		reader.stored = &storedModel{store: s, mustRepair: mustRepair}
-		if err = reader.stored.open(ctx, round); err == nil {
-			reader.tree, err = reader.buildTree(ctx, reader.stored)
+	reader := &Reader{Tensors: s.genesis.Model.Tensors, Hashes: certified.Fragments}
+	var checkpoints []*io.SectionReader
+	for index := range s.fragments {
+		fragment := s.newFragmentReader(ctx, certified.GetCheckpoint(index), verifyAndFetch)
+		if err := fragment.open(); err != nil {
+			reader.Close()
+			return nil, err
 		}
-		if err == nil && reader.tree.GetRoot() != checkpoint.Root {
-			err = fmt.Errorf("the rebuilt model of round %d has hash %s, but %s is certified", round, reader.tree.GetRoot(), checkpoint.Root)
-		}
-		if err == nil {
-			return reader, nil
-		}
-		reader.Close()
+		reader.fragments, checkpoints = append(reader.fragments, fragment), append(checkpoints, fragment.newSection())
 	}
-	return nil, err
+	reader.SectionReader = model.JoinFragments(s.fragments, checkpoints)
+	return reader, nil
 }
 
-// GetHash returns the model hash.
-func (r *Reader) GetHash() signing.Hash { return r.tree.GetRoot() }
-
-// Read implements io.Reader.
-func (r *Reader) Read(buffer []byte) (int, error) {
-	if len(r.unread) == 0 {
-		if r.nextChunk == r.layout.GetChunkCount() {
-			return 0, io.EOF
-		}
-		start, end := r.layout.GetChunkRange(r.nextChunk)
-		if err := r.fillChunk(r.buffer[:end-start], start); err != nil {
-			return 0, err
-		}
-		r.unread = r.buffer[:end-start]
-		r.nextChunk++
+// OpenFragment is OpenModel for one fragment, whose index is within its range.
+func (s *Store) OpenFragment(ctx context.Context, round uint64, index int) (*Reader, error) {
+	certified, err := s.getCertifiedModel(round)
+	if err != nil {
+		return nil, err
 	}
-	count := copy(buffer, r.unread)
-	r.unread = r.unread[count:]
-	return count, nil
-}
-
-func (r *Reader) fillChunk(chunk []byte, offset int64) (err error) {
-	if state, release := r.store.current.Acquire(r.round); state != nil {
-		defer release()
-		copy(chunk, state.GetCheckpoint()[offset:])
-		return nil
+	fragment := s.newFragmentReader(ctx, certified.GetCheckpoint(index), verifyAndFetch)
+	if err := fragment.open(); err != nil {
+		return nil, err
 	}
-	if r.stored == nil {
-		r.stored = &storedModel{store: r.store}
-		err = r.stored.open(r.store.ctx, r.round)
-	}
-	var leaf signing.Hash
-	if err == nil {
-		leaf, err = r.readChunk(r.stored, r.nextChunk, chunk)
-	}
-	if err == nil && leaf == r.tree.Leaves()[r.nextChunk] {
-		return nil
-	}
-	for id := range r.stored.files {
-		r.store.suspectFile(id)
-	}
-	r.Close()
-	return fmt.Errorf("chunk %d of the model of round %d is %w: a file is damaged or missing", r.nextChunk, r.round, ErrUnavailable)
+	return &Reader{fragment.newSection(), s.fragments[index].Tensors, genesis.NewFragmentHashes(fragment.checkpoint.Root), []*fragmentReader{fragment}}, nil
 }
 
 // Close closes the files.
 func (r *Reader) Close() {
+	for _, fragment := range r.fragments {
+		fragment.mutex.Lock()
+		fragment.close()
+		fragment.mutex.Unlock()
+	}
+}
+
+// fragmentReader reads a certified fragment. It copies from the current one while that has the hash, and otherwise replays
+// the files and verifies each chunk.
+type fragmentReader struct {
+	store      *Store
+	ctx        context.Context
+	checkpoint aggregation.Blob
+	fallback   verification
+	// section has the certified tree once the reader is open.
+	section
+
+	mutex sync.Mutex
+	// stored may be nil until a chunk is not in memory.
+	stored *storedFragment
+	// chunk is the verified one at chunkIndex, or empty.
+	chunk      []byte
+	chunkIndex int
+}
+
+func (s *Store) newFragmentReader(ctx context.Context, checkpoint aggregation.Blob, fallback verification) *fragmentReader {
+	return &fragmentReader{store: s, ctx: ctx, checkpoint: checkpoint, fallback: fallback, section: section{layout: s.history.getLayout(checkpoint)}}
+}
+
+// open hashes the files only if the tree is unknown.
+func (r *fragmentReader) open() error {
+	if r.tree = r.store.findTree(r.checkpoint); r.tree == nil {
+		return r.verifyFiles()
+	}
+	// Retention may delete the files before a slow reader needs them.
+	r.stored = &storedFragment{store: r.store, index: r.checkpoint.Index}
+	if r.stored.open(r.ctx, r.checkpoint.Round) == nil {
+		return nil
+	}
+	if r.close(); r.store.current.findTree(r.checkpoint) != nil {
+		return nil
+	}
+	return r.verifyFiles()
+}
+
+// verifyFiles opens files that give the certified hash.
+func (r *fragmentReader) verifyFiles() (err error) {
+	r.close()
+	r.stored, err = r.store.openVerified(r.ctx, r.checkpoint, r.fallback, func(contents io.ReaderAt) error {
+		tree, err := r.buildTree(r.ctx, contents)
+		if err == nil {
+			err = checkRoot(tree, r.checkpoint)
+		}
+		if err == nil {
+			r.tree = tree
+			r.store.trees[r.checkpoint.Index].CompareAndSwap(nil, tree)
+		}
+		return err
+	})
+	return err
+}
+
+func (r *fragmentReader) newSection() *io.SectionReader {
+	return io.NewSectionReader(r, 0, r.layout.Size)
+}
+
+// ReadAt implements io.ReaderAt for a range within the fragment.
+func (r *fragmentReader) ReadAt(buffer []byte, offset int64) (count int, _ error) {
+	if state, release := r.store.current.acquire(r.checkpoint); state != nil {
+		defer release()
+		return copy(buffer, state.GetCheckpoint()[offset:]), nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for count < len(buffer) {
+		position := offset + int64(count)
+		if index := int(position / model.CheckpointChunkSize); len(r.chunk) == 0 || index != r.chunkIndex {
+			if !r.fillChunk(index) && (r.verifyFiles() != nil || !r.fillChunk(index)) {
+				return count, sourceError{fmt.Errorf("chunk %d of fragment %d of round %d is %w: a file is damaged or missing", index, r.checkpoint.Index, r.checkpoint.Round, ErrUnavailable)}
+			}
+		}
+		count += copy(buffer[count:], r.chunk[position%model.CheckpointChunkSize:])
+	}
+	return count, nil
+}
+
+func (r *fragmentReader) fillChunk(index int) (isVerified bool) {
+	if r.stored == nil {
+		return false
+	}
+	start, end := r.layout.GetChunkRange(index)
+	r.chunk, r.chunkIndex = slices.Grow(r.chunk[:0], int(end-start)), index
+	if leaf, err := r.readChunk(r.stored, index, r.chunk[:end-start]); err != nil || leaf != r.tree.Leaves()[index] {
+		return false
+	}
+	r.chunk = r.chunk[:end-start]
+	return true
+}
+
+func (r *fragmentReader) close() {
 	if r.stored != nil {
 		r.stored.close()
 		r.stored = nil

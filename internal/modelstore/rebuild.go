@@ -1,15 +1,14 @@
 package modelstore
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
@@ -21,34 +20,41 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 )
 
-func (s *Store) storeModel(ctx context.Context, id fileID) error {
-	reader, err := s.OpenModel(ctx, id.round)
+// storeFragment stores the certified contents of id, which it takes from memory or from other files.
+func (s *Store) storeFragment(ctx context.Context, id fileID, fallback verification) error {
+	checkpoint, err := s.getCertifiedBlob(id)
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
-	return s.writeFile(id, reader)
+	return s.copyFragment(ctx, checkpoint, id, fallback)
 }
 
-// ListRounds returns the rounds that have a file of any of kinds, in ascending order.
-func (s *Store) ListRounds(kinds ...Kind) ([]uint64, error) {
-	var all []uint64
-	for _, kind := range kinds {
-		rounds, err := s.files.List(kind)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, rounds...)
+// copyFragment stores checkpoint, which is certified, as id.
+func (s *Store) copyFragment(ctx context.Context, checkpoint aggregation.Blob, id fileID, fallback verification) error {
+	reader := s.newFragmentReader(ctx, checkpoint, fallback)
+	defer reader.close()
+	open := reader.verifyFiles
+	isCurrent := s.current.findTree(checkpoint) != nil
+	if isCurrent {
+		open = reader.open
 	}
-	slices.Sort(all)
-	return slices.Compact(all), nil
+	if err := open(); err != nil {
+		return sourceError{err}
+	}
+	if !isCurrent && reader.stored.linkAs(id) {
+		return nil
+	}
+	return s.writeFile(id, bufio.NewReaderSize(reader.newSection(), model.CheckpointChunkSize))
 }
+
+// ListPins returns the rounds that have a pin, even an incomplete one, in ascending order.
+func (s *Store) ListPins() ([]uint64, error) { return s.files.List(Pinned) }
 
 // ListModels returns the rounds whose model the files give, in ascending order. It omits the aggregates that only a
 // lease keeps.
 func (s *Store) ListModels() ([]uint64, error) {
-	rounds, roundsError := s.ListRounds(checkpointKinds...)
-	checkpoints, checkpointsError := s.files.List(Checkpoint)
+	rounds, roundsError := s.files.listRounds(len(s.fragments), checkpointKinds...)
+	checkpoints, checkpointsError := s.listCheckpoints()
 	aggregates, aggregatesError := s.files.List(Aggregate)
 	windows := s.listModelWindows(checkpoints, slices.Max(append(checkpoints, 0)))
 	for _, round := range aggregates {
@@ -59,68 +65,48 @@ func (s *Store) ListModels() ([]uint64, error) {
 	return rounds, errors.Join(roundsError, checkpointsError, aggregatesError)
 }
 
-// restoreModel makes the newest certified model that the files give the current one.
-func (s *Store) restoreModel() (*aggregation.Model, error) {
-	rounds, err := s.ListRounds(checkpointKinds...)
-	if err != nil {
-		return nil, err
-	}
-	for _, round := range slices.Backward(rounds) {
-		checkpoint, err := s.getCertifiedBlob(fileID{Checkpoint, round})
-		if err != nil {
-			continue
-		}
-		if state := s.readCheckpoint(checkpoint); state != nil {
-			return s.replayStoredRounds(state, round)
-		}
-	}
-	return nil, nil
+// listCheckpoints returns the rounds that have a Checkpoint of every fragment, in ascending order.
+func (s *Store) listCheckpoints() ([]uint64, error) {
+	return s.files.listRounds(len(s.fragments), Checkpoint)
 }
 
-// replayStoredRounds advances state, the model after round, while stored aggregates last, and makes it the current model.
-func (s *Store) replayStoredRounds(state *model.State, round uint64) (*aggregation.Model, error) {
-	for {
-		aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round + 1})
-		if err != nil || aggregate.Root.IsZero() {
-			break
-		}
-		data := s.readAggregate(aggregate)
-		if data == nil {
-			break
-		}
-		round++
-		if err := s.applyRound(state, round, nil, data); err != nil {
-			return nil, fmt.Errorf("apply the aggregate of round %d: %w", round, err)
-		}
-		// A crash may have preceded the write of the checkpoint that joiners expect.
-		if round%s.getCheckpointInterval(round) == 0 {
-			if err := s.writeFile(fileID{Checkpoint, round}, bytes.NewReader(state.GetCheckpoint())); err != nil {
-				s.options.Logger.Warn("restore a checkpoint", "error", err)
-			}
-		}
-	}
-	s.current.Put(round, state)
-	return new(aggregation.NewModel(round, genesis.NewFragmentHashes(state.GetHash()))), s.checkModelHash(state, round)
+// listAbsentFragments returns the files that a Checkpoint or a pin lacks.
+func (s *Store) listAbsentFragments(kind Kind, round uint64) []fileID {
+	return slices.DeleteFunc(s.listFragments(kind, round), s.files.exists)
 }
 
-func (s *Store) checkModelHash(state *model.State, round uint64) error {
-	certified, err := s.history.GetModel(round)
-	if err == nil && state.GetHash() != certified.ModelHash {
-		err = fmt.Errorf("the rebuilt model of round %d has hash %s, but %s is certified", round, state.GetHash(), certified.ModelHash)
+// listFragments returns the files of a Checkpoint or a pin.
+func (s *Store) listFragments(kind Kind, round uint64) (ids []fileID) {
+	for index := range s.fragments {
+		ids = append(ids, fileID{kind, round, uint8(index)})
 	}
-	return err
+	return ids
+}
+
+func (s *Store) getCertifiedModel(round uint64) (aggregation.Model, error) {
+	statement, err := s.getCertifiedStatement(round)
+	return aggregation.NewModel(round, statement.GetFragmentHashes()), err
+}
+
+func (s *Store) getCertifiedStatement(round uint64) (certificate.ModelStatement, error) {
+	if round > s.options.Chain.GetHead().CertifiedRound {
+		return certificate.ModelStatement{}, fmt.Errorf("the model of round %d is not certified", round)
+	}
+	return s.history.GetModel(round)
 }
 
 // getCertifiedBlob returns the checkpoint that id should hold, or the manifest of its aggregate.
 func (s *Store) getCertifiedBlob(id fileID) (aggregation.Blob, error) {
-	if id.round > s.options.Chain.GetHead().CertifiedRound {
-		return aggregation.Blob{}, fmt.Errorf("the model of round %d is not certified", id.round)
+	statement, err := s.getCertifiedStatement(id.round)
+	switch {
+	case err != nil:
+		return aggregation.Blob{}, err
+	case id.kind == Aggregate:
+		return aggregation.Blob{Kind: aggregation.BlobManifest, Round: id.round, Root: statement.AggregateRoot}, nil
+	case int(id.fragment) >= len(s.fragments):
+		return aggregation.Blob{}, fmt.Errorf("%s is not one of the %d fragments", id, len(s.fragments))
 	}
-	statement, err := s.history.GetModel(id.round)
-	if id.kind == Aggregate {
-		return aggregation.Blob{Kind: aggregation.BlobManifest, Round: id.round, Root: statement.AggregateRoot}, err
-	}
-	return aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: id.round, Root: statement.ModelHash}, err
+	return aggregation.NewModel(id.round, statement.GetFragmentHashes()).GetCheckpoint(int(id.fragment)), nil
 }
 
 // isCertified reports whether contents is what id should hold.
@@ -129,51 +115,7 @@ func (s *Store) isCertified(id fileID, contents io.ReaderAt) bool {
 	return err == nil && !certified.Root.IsZero() && s.indexFile(id, contents).root == certified.Root
 }
 
-// readCheckpoint returns the first stored copy of checkpoint that has its root, or nil. It discards the current model.
-func (s *Store) readCheckpoint(checkpoint aggregation.Blob) *model.State {
-	stored := &storedModel{store: s}
-	defer stored.close()
-	for _, kind := range checkpointKinds {
-		if file, _ := stored.openFirst(checkpoint.Round, kind); file != nil {
-			if state, err := s.replaceModel(file, checkpoint); err == nil {
-				return state
-			}
-			s.suspectFile(fileID{kind, checkpoint.Round})
-		}
-	}
-	return nil
-}
+// sourceError is a failure to read what is to be stored. Unlike a failure of the write, it is not retried.
+type sourceError struct{ error }
 
-// replaceModel discards the current model, and returns the one in contents if that is checkpoint.
-func (s *Store) replaceModel(contents io.ReaderAt, checkpoint aggregation.Blob) (*model.State, error) {
-	s.discardModel()
-	state, err := s.readState(contents, checkpoint.Round)
-	if err == nil && state.GetHash() != checkpoint.Root {
-		return nil, fmt.Errorf("the checkpoint of round %d reads back with hash %s, expected %s", checkpoint.Round, state.GetHash(), checkpoint.Root)
-	}
-	return state, err
-}
-
-// readState reads the checkpoint of round into memory.
-func (s *Store) readState(contents io.ReaderAt, round uint64) (*model.State, error) {
-	config := s.history.GetConfig(round)
-	data := make([]byte, model.GetCheckpointBlob(config, round).Size)
-	if count, err := contents.ReadAt(data, 0); count < len(data) {
-		return nil, fmt.Errorf("read the checkpoint of round %d: %w", round, err)
-	}
-	return model.LoadCheckpoint(data, config.Model.Tensors)
-}
-
-// readAggregate returns the stored aggregate with the round and root of manifest, or nil.
-func (s *Store) readAggregate(manifest aggregation.Blob) []byte {
-	id := fileID{Aggregate, manifest.Round}
-	data, err := s.files.Read(id.kind, id.round)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if s.indexFile(id, bytes.NewReader(data)).root != manifest.Root {
-		s.suspectFile(id)
-		return nil
-	}
-	return data
-}
+func (e sourceError) Unwrap() error { return e.error }

@@ -132,7 +132,7 @@ func (s *Store) repairFile(id fileID) error {
 	if err != nil || certified.Root.IsZero() {
 		return nil
 	}
-	file, err := s.files.Open(id.kind, id.round)
+	file, err := s.files.open(id)
 	if errors.Is(err, fs.ErrNotExist) || err != nil && !s.files.isListed(id) {
 		return nil
 	}
@@ -149,23 +149,25 @@ func (s *Store) repairFile(id fileID) error {
 // replaceFile rebuilds id from the other files, or else fetches it.
 func (s *Store) replaceFile(ctx context.Context, id fileID) error {
 	if id.kind != Aggregate {
-		if err := s.storeModel(ctx, id); !errors.Is(err, ErrPruned) {
+		if err := s.storeFragment(ctx, id, verifyAndFetch); !errors.Is(err, ErrPruned) {
 			return err
 		}
 	}
 	return s.retrieveFile(ctx, id)
 }
 
-// scrubNextFile checks one checkpoint or pin per call, in turn, so that damage is found while peers still have a copy.
+// scrubNextModel checks one checkpoint or pin per call, in turn, so that damage is found while peers still have a copy.
 // It goes from new to old, because the other direction would follow the new checkpoints forever.
-func (s *Store) scrubNextFile() {
-	rounds, _ := s.ListRounds(checkpointKinds...)
+func (s *Store) scrubNextModel() {
+	rounds, _ := s.files.listRounds(1, checkpointKinds...)
 	if len(rounds) == 0 {
 		return
 	}
 	index, _ := slices.BinarySearch(rounds, s.scrubbedRound)
 	s.scrubbedRound = rounds[(index+len(rounds)-1)%len(rounds)]
 	for _, kind := range checkpointKinds {
-		s.suspectFile(fileID{kind, s.scrubbedRound})
+		for _, id := range s.listFragments(kind, s.scrubbedRound) {
+			s.suspectFile(id)
+		}
 	}
 }

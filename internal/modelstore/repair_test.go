@@ -29,11 +29,11 @@ func (f openErrorFS) OpenFile(name string, flag int) (store.File, error) {
 
 // See journal/bugs/bug-open-error-creates-pins.md.
 func TestOpenErrorReplacesOnlyAnExistingPin(t *testing.T) {
-	pin := fileID{Pinned, 4}
+	pin := fileID{Pinned, 4, 0}
 	for name, repair := range map[string]func(*Store) error{
 		"repairFile": func(s *Store) error { return s.repairFile(pin) },
 		"open": func(s *Store) error {
-			stored := &storedModel{store: s, mustRepair: true}
+			stored := &storedFragment{store: s, verification: verifyAndFetch}
 			defer stored.close()
 			return stored.open(s.ctx, pin.round)
 		},
@@ -63,7 +63,7 @@ func TestFailedRepairIsRepeatedAfterADelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxDownloadCount = 20
 		var downloadCount atomic.Int64
-		pin := fileID{Pinned, 4}
+		pin := fileID{Pinned, 4, 0}
 		s := openBackfillStore(t, func(s *Store, id fileID) error {
 			if id == pin && downloadCount.Add(1) == maxDownloadCount {
 				must(0, s.Unpin(pin.round)) // Ends a loop that would keep virtual time from advancing.
@@ -85,7 +85,7 @@ func TestFailedRepairIsRepeatedAfterADelay(t *testing.T) {
 func TestRequestsForALostPinDelayNoOtherRepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isOtherDownloaded atomic.Bool
-		lostPin, otherPin := fileID{Pinned, 4}, fileID{Pinned, 5}
+		lostPin, otherPin := fileID{Pinned, 4, 0}, fileID{Pinned, 5, 0}
 		s := openBackfillStore(t, func(_ *Store, id fileID) error {
 			if id == otherPin {
 				isOtherDownloaded.Store(true)
@@ -109,7 +109,7 @@ func TestRequestsForALostPinDelayNoOtherRepair(t *testing.T) {
 // repairDamagedPin lets a store repair an empty pin for one virtual minute, and returns whether the pin then exists.
 func repairDamagedPin(t *testing.T, download func(s *Store, id fileID) error) (isListed bool) {
 	synctest.Test(t, func(t *testing.T) {
-		pin := fileID{Pinned, 4}
+		pin := fileID{Pinned, 4, 0}
 		s := openBackfillStore(t, func(s *Store, id fileID) error {
 			if id != pin {
 				return ErrUnavailable

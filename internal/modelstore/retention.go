@@ -3,7 +3,6 @@ package modelstore
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -14,12 +13,12 @@ import (
 )
 
 const (
-	// lightCheckpointInterval is that of a light node, which needs checkpoints only to restart.
-	lightCheckpointInterval = 8
-	// estimatedRoundCount is the length of the run for which EstimateDiskBytes counts older checkpoints.
-	estimatedRoundCount = 1 << 20
+	// lightCheckpointCycles is the checkpoint interval of a light node, which needs checkpoints only to restart.
+	lightCheckpointCycles = 8
+	// estimatedCycleCount is the length of the run for which EstimateDiskBytes counts older checkpoints.
+	estimatedCycleCount = 1 << 20
 	// maxRelativeAge is the age at which a checkpoint is deleted, in units of the largest power of two that divides its
-	// round. So a rollback that must go back d rounds finds a checkpoint less than 2d rounds back.
+	// number of cycles. So a rollback that must go back d rounds finds a checkpoint less than 2d rounds back.
 	maxRelativeAge = 4
 	// defaultCheckpointGigabytes holds the checkpoints of 50,000 rounds at 40M parameters.
 	defaultCheckpointGigabytes = 8
@@ -29,7 +28,7 @@ const (
 
 // Retention bounds the models that a node keeps. Tables, certificates and evidence are never deleted.
 type Retention struct {
-	// ModelRounds is the least number of recent rounds whose model the node can rebuild. Zero selects the default of 8.
+	// ModelRounds is the least number of recent rounds whose model the node can rebuild. Zero selects 8 per fragment.
 	ModelRounds uint64 `toml:"model_rounds"`
 	// CheckpointGigabytes bounds the older checkpoints that a full node keeps for rollbacks. Nil selects 8, or the size of
 	// six checkpoints if that is more.
@@ -46,34 +45,18 @@ func (r Retention) getMaxOldCount(checkpointBytes int) int {
 
 func (s *Store) getCheckpointInterval(round uint64) uint64 {
 	if s.isLightNode(round) {
-		return lightCheckpointInterval
+		return lightCheckpointCycles * uint64(len(s.fragments))
 	}
-	return aggregation.CheckpointCycles
-}
-
-// storeCheckpoint makes state durable, and then prunes the files that it supersedes.
-func (s *Store) storeCheckpoint(round uint64, state *model.State) {
-	// Only the Load that produced state can have stored it.
-	if !s.files.Exists(Checkpoint, round) && s.writeUntilDurable(fileID{Checkpoint, round}, state.GetCheckpoint()) != nil {
-		return
-	}
-	if err := s.pruneFiles(round); err != nil {
-		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
-	}
-	s.scrubNextFile()
-	// An aggregate is kept for too few rounds to get a turn, so each is checked once.
-	for age := range min(round, aggregation.CheckpointCycles) {
-		s.suspectFile(fileID{Aggregate, round - age})
-	}
+	return aggregation.GetCheckpointInterval(s.genesis)
 }
 
 // getRecentCount returns the number of rounds before round whose models are kept.
 func (s *Store) getRecentCount(round uint64) uint64 {
-	count := cmp.Or(s.options.Retention.ModelRounds, aggregation.ServedCycles)
+	count := cmp.Or(s.options.Retention.ModelRounds, aggregation.GetServedRounds(s.genesis))
 	if s.isLightNode(round) {
 		return count
 	}
-	return max(count, aggregation.ServedCycles)
+	return max(count, aggregation.GetServedRounds(s.genesis))
 }
 
 // findRecentBase returns the one of the ascending checkpoints from which the recent models up to round follow, or 0.
@@ -112,7 +95,7 @@ func (w modelWindows) hasAggregate(round uint64) bool {
 }
 
 func (s *Store) getMaxOldCount(round uint64) int {
-	return s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round), round).Size))
+	return s.options.Retention.getMaxOldCount(int(model.GetCheckpointSize(s.history.GetConfig(round), round)))
 }
 
 // findLastFullRound returns the last round up to round in which the node has the retention of a full node, or 0.
@@ -139,27 +122,33 @@ func (s *Store) findLastFullRound(round uint64) uint64 {
 // checkpoints of a full node. Those outlive a demotion, because the new full nodes may have no other source. Calls may overlap.
 func (s *Store) pruneFiles(round uint64) error {
 	checkpoints, checkpointsError := s.files.List(Checkpoint)
+	complete, completeError := s.listCheckpoints()
 	aggregates, aggregatesError := s.files.List(Aggregate)
-	err := errors.Join(checkpointsError, aggregatesError)
+	err := errors.Join(checkpointsError, completeError, aggregatesError)
 	if err != nil {
 		return err
 	}
-	windows, lastFullRound := s.listModelWindows(checkpoints, round), s.findLastFullRound(round)
-	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || windows.hasCheckpoint(checkpoint) })
-	retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
-	kept := pruneCheckpoints(old[:retainableCount], round, s.history.listPauses(round), s.getMaxOldCount(round))
-	leasedRounds := s.leases.listLeasedRounds(round)
+	windows, lastFullRound, pauses := s.listModelWindows(complete, round), s.findLastFullRound(round), s.history.listPauses(round)
+	isRecent := func(checkpoint uint64) bool { return checkpoint == 0 || windows.hasCheckpoint(checkpoint) }
+	selectKept := func(old []uint64) []uint64 {
+		retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
+		return pruneCheckpoints(old[:retainableCount], round, uint64(len(s.fragments)), pauses, s.getMaxOldCount(round))
+	}
+	// A checkpoint that backfillFiles has not completed displaces no other.
+	old := slices.DeleteFunc(checkpoints, isRecent)
+	kept := append(selectKept(old), selectKept(slices.DeleteFunc(complete, isRecent))...)
+	leasedRounds := s.leases.listLeasedRounds(s.genesis, round)
 	leasedRound := slices.Min(append(leasedRounds, round))
 	for _, checkpoint := range old {
 		// A rollback or a skip has a checkpoint in place of an aggregate.
 		isLeased := slices.Contains(leasedRounds, checkpoint) || checkpoint > leasedRound && !slices.Contains(aggregates, checkpoint)
 		if !slices.Contains(kept, checkpoint) && !isLeased {
-			err = errors.Join(err, s.removeFile(fileID{Checkpoint, checkpoint}))
+			err = errors.Join(err, s.removeFiles(s.listFragments(Checkpoint, checkpoint)...))
 		}
 	}
 	for _, aggregate := range aggregates {
 		if !windows.hasAggregate(aggregate) && aggregate < leasedRound {
-			err = errors.Join(err, s.removeFile(fileID{Aggregate, aggregate}))
+			err = errors.Join(err, s.removeFiles(newAggregateID(aggregate)))
 		}
 	}
 	return err
@@ -168,9 +157,13 @@ func (s *Store) pruneFiles(round uint64) error {
 // pruneCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
 // that grow with their age. Those that are farthest from their deletion come first, and those of a pause that still lasts
 // come last. The choice depends only on certified history, so all full nodes keep the same ones.
-func pruneCheckpoints(checkpoints []uint64, round uint64, pauses pauses, maxCount int) []uint64 {
+func pruneCheckpoints(checkpoints []uint64, round, fragmentCount uint64, pauses pauses, maxCount int) []uint64 {
 	getRelativeAge := func(checkpoint uint64) float64 {
-		return float64(pauses.getAge(checkpoint, round)) / float64(checkpoint&-checkpoint)
+		unit := fragmentCount
+		if cycleCount := checkpoint / fragmentCount; checkpoint%fragmentCount == 0 {
+			unit *= cycleCount & -cycleCount
+		}
+		return float64(pauses.getAge(checkpoint, round)) / float64(unit)
 	}
 	lastTrainedRound, isPaused := pauses.findLastTrainedRound()
 	getRank := func(checkpoint uint64) float64 {
@@ -191,13 +184,22 @@ func pruneCheckpoints(checkpoints []uint64, round uint64, pauses pauses, maxCoun
 
 // EstimateDiskBytes bounds the size of the model directory with the default Retention, no pins, no leases and no pause.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
-	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config, config.FirstRound).Size, int64(lightCheckpointInterval), 0
+	checkpointBytes, interval, oldCount := model.GetCheckpointSize(config, config.FirstRound), int64(lightCheckpointCycles), 0
 	if isFull {
 		// pruneCheckpoints keeps two checkpoints for each doubling of the age.
-		doublingCount := bits.Len64(estimatedRoundCount / aggregation.CheckpointCycles)
+		doublingCount := bits.Len64(estimatedCycleCount / aggregation.CheckpointCycles)
 		interval, oldCount = aggregation.CheckpointCycles, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
 	}
 	// A new checkpoint is durable before the oldest recent one is deleted. Round 0 adds another.
-	recentRounds := aggregation.ServedCycles + interval
-	return (recentRounds/interval+2+int64(oldCount))*checkpointBytes + recentRounds*GetAggregateSize(config)
+	recentCycles := aggregation.ServedCycles + interval
+	size := (recentCycles/interval + 2 + int64(oldCount)) * checkpointBytes
+	// The Latest files become the new checkpoint, and each is durable before its predecessor is deleted.
+	fragmentCount := config.Settings.GetFragmentCount()
+	if fragmentCount > 1 {
+		size += getMaxFragmentBytes(config, config.FirstRound)
+	}
+	for index := range uint64(fragmentCount) {
+		size += recentCycles * GetAggregateSize(config, config.FirstRound+index)
+	}
+	return size
 }

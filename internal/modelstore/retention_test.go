@@ -16,7 +16,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 	for _, maxCount := range []int{defaultCount, 5, 0} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointCycles {
-			kept = pruneCheckpoints(append(kept, round-12), round, nil, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, 1, nil, maxCount)
 			slices.Sort(kept)
 			if len(kept) > maxCount {
 				t.Fatalf("round %d keeps %d checkpoints, expected at most %d", round, len(kept), maxCount)
@@ -41,7 +41,7 @@ func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
 	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointCycles {
-			kept = pruneCheckpoints(append(kept, round-12), round, nil, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, 1, nil, maxCount)
 			slices.Sort(kept)
 			if len(kept) == 0 || 4*(round-kept[0]) < min(round, weekRounds) {
 				t.Fatalf("round %d keeps %v, expected one that is a quarter of a week of %d rounds old", round, kept, weekRounds)
@@ -68,10 +68,10 @@ func TestBackfillCandidatesIncludeEveryRetainedCheckpoint(t *testing.T) {
 		var kept []uint64
 		for round := uint64(16); round < 20_000; round += aggregation.CheckpointCycles {
 			pauses := listPausesUntil(all, round)
-			kept = pruneCheckpoints(append(kept, round-12), round, pauses, math.MaxInt)
+			kept = pruneCheckpoints(append(kept, round-12), round, 1, pauses, math.MaxInt)
 			slices.Sort(kept)
-			candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(&genesis.Config{}, round), pauses)
-			if actual := slices.Sorted(slices.Values(pruneCheckpoints(candidates, round, pauses, math.MaxInt))); !slices.Equal(actual, kept) {
+			candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(&genesis.Config{}, round), aggregation.CheckpointCycles, pauses)
+			if actual := slices.Sorted(slices.Values(pruneCheckpoints(candidates, round, 1, pauses, math.MaxInt))); !slices.Equal(actual, kept) {
 				t.Fatalf("with pauses %v, round %d fetches checkpoints %v, expected %v", all, round, actual, kept)
 			}
 		}
@@ -86,7 +86,7 @@ func TestPauseDeletesNoEarlierCheckpoint(t *testing.T) {
 			if round-12 <= lastTrainedRound-12 || round-12 > lastTrainedRound { // A modelWindow keeps the others.
 				kept = append(kept, round-12)
 			}
-			kept = pruneCheckpoints(kept, round, listPausesUntil(pauses{{lastTrainedRound + 1, 20_000}}, round), maxCount)
+			kept = pruneCheckpoints(kept, round, 1, listPausesUntil(pauses{{lastTrainedRound + 1, 20_000}}, round), maxCount)
 			if slices.Sort(kept); round == lastTrainedRound {
 				expected = slices.Clone(kept)
 			}

@@ -35,7 +35,7 @@ type servedFile struct {
 
 // fileIndex holds the Merkle trees of a file. It is empty if the file cannot be read in full.
 type fileIndex struct {
-	// root is the model hash of a checkpoint, or the root of an aggregate.
+	// root is the hash of a fragment, or the root of an aggregate.
 	root     signing.Hash
 	sections []section
 	// manifest is nil unless the file is an aggregate of several parts.
@@ -61,8 +61,8 @@ func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request 
 	}
 	response, err := s.readResponse(id, chunkIndex)
 	if err == nil {
-		s.leases.renewLease(id.Round, head.CertifiedRound)
-		s.budgets.charge(peer, chunk, len(response), model.GetCheckpointBlob(head.Config, head.CertifiedRound).Size)
+		s.leases.renewLease(s.genesis, id.Round, head.CertifiedRound)
+		s.budgets.charge(peer, chunk, len(response), model.GetCheckpointSize(head.Config, head.CertifiedRound))
 	}
 	return response, err
 }
@@ -73,12 +73,12 @@ func (s *Store) readResponse(id aggregation.Blob, chunkIndex int) ([]byte, error
 			return response, nil
 		}
 	}
-	kinds := []Kind{Aggregate}
+	files := []fileID{newAggregateID(id.Round)}
 	if id.Kind == aggregation.BlobCheckpoint {
-		kinds = checkpointKinds
+		files = s.listFragmentFiles(id.Round, id.Index)
 	}
-	for _, kind := range kinds {
-		if response, err := s.serveFromFile(fileID{kind, id.Round}, id, chunkIndex); err == nil {
+	for _, file := range files {
+		if response, err := s.serveFromFile(file, id, chunkIndex); err == nil {
 			return response, nil
 		}
 	}
@@ -96,6 +96,9 @@ func serveFromBuffer(buffer *blob.Buffer, chunkIndex int) ([]byte, error) {
 }
 
 func (s *Store) serveFromFile(fileID fileID, id aggregation.Blob, chunkIndex int) ([]byte, error) {
+	if int(fileID.fragment) >= len(s.fragments) {
+		return nil, errBlobNotFound
+	}
 	served, err := s.openServedFile(fileID)
 	if err != nil {
 		return nil, err
@@ -104,10 +107,11 @@ func (s *Store) serveFromFile(fileID fileID, id aggregation.Blob, chunkIndex int
 	if id.Kind == aggregation.BlobManifest && index.manifest != nil && index.root == id.Root {
 		return serveFromBuffer(index.manifest, chunkIndex)
 	}
-	if int(id.Index) >= len(index.sections) {
+	sectionIndex := int(id.Index - fileID.fragment)
+	if sectionIndex >= len(index.sections) {
 		return nil, errBlobNotFound
 	}
-	section := index.sections[id.Index]
+	section := index.sections[sectionIndex]
 	if section.tree.GetRoot() != id.Root || chunkIndex >= section.layout.GetChunkCount() {
 		return nil, errBlobNotFound
 	}
@@ -129,7 +133,7 @@ func (s *Store) openServedFile(id fileID) (*servedFile, error) {
 		served.file.Close()
 		delete(s.servedFiles, id)
 	}
-	file, err := s.files.Open(id.kind, id.round)
+	file, err := s.files.open(id)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +164,7 @@ func (s *Store) closeServedFile(id fileID) {
 // indexFile hashes the contents of id, one chunk per core at a time.
 func (s *Store) indexFile(id fileID, contents io.ReaderAt) fileIndex {
 	config := s.history.GetConfig(id.round)
-	blobs := []aggregation.Blob{{Kind: aggregation.BlobCheckpoint, Round: id.round}}
+	blobs := []aggregation.Blob{{Kind: aggregation.BlobCheckpoint, Index: id.fragment, Round: id.round}}
 	if id.kind == Aggregate {
 		blobs = aggregation.ListParts(id.round, make([]signing.Hash, aggregation.GetPartCount(config)))
 	}

@@ -1,5 +1,5 @@
-// Package modelstore keeps a node's models: the current one in memory, and on disk the checkpoints and aggregates from
-// which earlier ones can be rebuilt. It executes the jobs of package aggregation, and serves blobs to peers.
+// Package modelstore keeps a node's models: one fragment in memory, and on disk the fragments and aggregates from
+// which the recent models can be rebuilt. It executes the jobs of package aggregation, and serves blobs to peers.
 //
 // The files have no checksum, because certificates commit to their contents. Every use compares a file with its
 // certificate, and a damaged one is rebuilt or fetched again.
@@ -8,20 +8,23 @@ package modelstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/chain"
+	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// maxQueuedChecks bounds the files that wait for repairFiles.
+// maxQueuedChecks bounds the files per fragment that wait for repairFiles.
 const maxQueuedChecks = 64
 
 // Pieces reads the plaintext of the open round's updates. A read fails if the stored bytes are damaged.
@@ -54,14 +57,20 @@ type Store struct {
 	options Options
 	history History
 	files   *Files
-	current Current
+	// genesis is the config of round 0, which fixes the fragments.
+	genesis   *genesis.Config
+	fragments []genesis.Fragment
+	current   currentFragment
+	// trees has, by fragment, the tree of a recent version or nil.
+	trees               []atomic.Pointer[merkle.Tree]
+	partialRoundAtStart uint64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	// These fields belong to the goroutine that calls Execute. candidate is the result of the last Step or Load.
-	candidate         *model.State
+	// These fields belong to the goroutine that calls Execute. finalized is the base of the next Step.
+	finalized         aggregation.Model
 	cancelComputation context.CancelFunc
 	// lastTask is closed when the last task that runInOrder started has ended.
 	lastTask chan struct{}
@@ -69,7 +78,7 @@ type Store struct {
 	mutex      sync.Mutex
 	buffers    map[aggregation.Blob]*heldBlob
 	retrievals map[aggregation.Blob]*retrieval
-	// writeError is the failure that writeUntilDurable is retrying, or nil.
+	// writeError is the failure that repeatUntilDurable is retrying, or nil.
 	writeError error
 
 	servedMutex sync.Mutex
@@ -79,8 +88,11 @@ type Store struct {
 
 	suspectFiles chan fileID
 	queuedFiles  sync.Map // Its keys are the elements of suspectFiles, and the files that wait in requeueFile.
-	// scrubbedRound belongs to the tasks of runInOrder.
-	scrubbedRound uint64
+	// These fields belong to the tasks of runInOrder. fragmentBuffer is the memory of each current fragment in turn.
+	fragmentBuffer []byte
+	load           unfinishedLoad
+	scrubbedRound  uint64
+
 	// finalizedRounds holds the newest round that backfillFiles has not taken yet.
 	finalizedRounds chan uint64
 }
@@ -98,9 +110,13 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 		buffers:           map[aggregation.Blob]*heldBlob{},
 		servedFiles:       map[fileID]*servedFile{},
 		retrievals:        map[aggregation.Blob]*retrieval{},
-		suspectFiles:      make(chan fileID, maxQueuedChecks),
 		finalizedRounds:   make(chan uint64, 1),
 	}
+	s.genesis = s.history.GetConfig(0)
+	s.fragments = s.genesis.Fragments()
+	s.trees = make([]atomic.Pointer[merkle.Tree], len(s.fragments))
+	s.suspectFiles = make(chan fileID, maxQueuedChecks*len(s.fragments))
+	s.budgets.fragmentCount = len(s.fragments)
 	close(s.lastTask)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	held, err := s.restoreModel()
@@ -108,8 +124,11 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 		return nil, nil, err
 	}
 	if held != nil {
+		s.finalized = *held
 		s.requestBackfill(held.Round)
 	}
+	s.partialRoundAtStart = s.findPartialCheckpoint(held)
+	s.load.job.Round = s.partialRoundAtStart
 	s.goroutines.Go(s.repairFiles)
 	s.goroutines.Go(s.backfillFiles)
 	return s, held, nil
@@ -127,10 +146,16 @@ func (s *Store) Close() {
 	}
 }
 
-// Acquire returns the current model if it is that of round, or else nil. The next round waits until release is called.
+// Acquire returns the fragment that follows round if that is the current one, or else nil. The next round waits until release is
+// called. Only the goroutine that calls Execute may call it.
 func (s *Store) Acquire(round uint64) (state *model.State, release func()) {
-	return s.current.Acquire(round)
+	if s.finalized.Round != round || s.finalized.Hash.IsZero() {
+		return nil, nil
+	}
+	return s.current.acquire(s.getNextFragment(s.finalized))
 }
+
+func (s *Store) getFragmentIndex(round uint64) uint8 { return uint8(s.genesis.FragmentIndex(round)) }
 
 // isLightNode reports whether the key is that of a light node both in round and in the newest config. A key that a
 // change replaces or removes therefore deletes no checkpoint that a full node keeps.
@@ -161,10 +186,14 @@ func (s *Store) Reopen() error {
 
 func (s *Store) writeFile(id fileID, contents io.Reader) error {
 	defer s.closeServedFile(id)
-	return s.files.Copy(id.kind, id.round, contents)
+	return s.files.copy(id, contents)
 }
 
-func (s *Store) removeFile(id fileID) error {
-	defer s.closeServedFile(id)
-	return s.files.Remove(id.kind, id.round)
+// removeFiles deletes those of ids that exist.
+func (s *Store) removeFiles(ids ...fileID) (err error) {
+	for _, id := range ids {
+		err = errors.Join(err, s.options.FS.RemoveAll(id.String()))
+		s.closeServedFile(id)
+	}
+	return err
 }

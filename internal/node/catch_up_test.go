@@ -153,10 +153,10 @@ func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
 
 		var file bytes.Buffer
 		w.Require(lab.WriteCheckpoint(w.Context, 3, &file))
-		_, state, err := model.ReadInitialState(&file, genesis.ProtocolVersion, nil)
+		imported, err := model.ImportInitialModel(&file, model.ImportOptions{ProtocolVersion: genesis.ProtocolVersion})
 		w.Require(err)
-		if certified := nodetest.Must(lab.GetRound(3)).Model.Statement.ModelHash; state.GetHash() != certified {
-			t.Errorf("the exported checkpoint has hash %s, expected %s", state.GetHash(), certified)
+		if certified := nodetest.Must(lab.GetRound(3)).Model.Statement.ModelHash; imported.Hashes.ModelHash() != certified {
+			t.Errorf("the exported checkpoint has hash %s, expected %s", imported.Hashes.ModelHash(), certified)
 		}
 		w.Require(lab.UnpinModel(3))
 		_, err = lab.ReadModel(3)

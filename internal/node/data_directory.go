@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/datadir"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/node/wal"
@@ -52,16 +51,9 @@ func InitDataDirectory(fileSystem store.FS, config *genesis.Config, initialModel
 }
 
 func importInitialModel(fileSystem store.FS, config *genesis.Config, reader io.Reader) error {
-	_, state, err := model.ReadInitialState(reader, config.Settings.ProtocolVersion, config.Model.Tensors)
-	if err != nil {
-		return err
-	}
-	if state.GetHash() != config.Model.InitialHash {
-		return fmt.Errorf("its hash is %s, but the genesis file has initial_hash %s", state.GetHash(), config.Model.InitialHash)
-	}
 	files, err := modelstore.OpenFiles(fileSystem)
 	if err != nil {
 		return err
 	}
-	return files.Write(modelstore.Checkpoint, 0, state.GetCheckpoint())
+	return files.ImportInitialModel(config, reader)
 }

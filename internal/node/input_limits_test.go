@@ -204,7 +204,7 @@ func (s *inputSweep) listLimits(kind inputType) []fieldLimit {
 			return append(signing.Message{}.Uint64(s.round).Uint64(1<<64-1), bytes.Repeat([]byte{1}, count*len(signing.Hash{}))...)
 		}}}
 	case machine.ChannelBlob:
-		lastIndex := model.GetCheckpointBlob(s.Config, 0).GetChunkCount() - 1
+		lastIndex := model.GetCheckpointBlob(s.Config, 0, s.Config.Fragment(0)).GetChunkCount() - 1
 		return []fieldLimit{{"chunk index", lastIndex, func(index int) []byte { return blob.EncodeRequest(s.getInitialCheckpoint(), index) }}}
 	case machine.ChannelExplain:
 		request := encodeExplainRequest(1)

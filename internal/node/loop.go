@@ -54,7 +54,8 @@ func (l *loop) open() (err error) {
 	l.followRosterAddress()
 	l.replica, err = replica.New(n.now(), replica.Options{
 		Key: n.options.Key, Storage: l.storage, History: modelstore.History{Chain: n.chain}, Model: heldModel, Random: newRandom(),
-		Recovery: n.options.Recovery, Bootstrap: n.options.Bootstrap, Factory: n.options.Factory, Logger: n.logger,
+		PartialCheckpointRound: n.models.GetPartialCheckpointRound(),
+		Recovery:               n.options.Recovery, Bootstrap: n.options.Bootstrap, Factory: n.options.Factory, Logger: n.logger,
 		LockID: store.IdentifyLock(n.lock), ConfirmStart: l.requireListener,
 		UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/signing"
@@ -213,10 +215,13 @@ func TestOneNewPinResumesAStalledRollbackOnAllNodes(t *testing.T) {
 			nodetest.Must(lab.Propose(w.Context, amendment))
 		}
 		time.Sleep(time.Second)
+		aggregateName := modelstore.FormatName(modelstore.Aggregate, 1) // With it, a node would rebuild the checkpoint.
+		aggregate := nodetest.Must(store.ReadFile(online[0].Disk, aggregateName))
 		for _, lab := range online {
-			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Pinned, 1)))
+			w.Require(errors.Join(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Pinned, 1)), lab.Disk.RemoveAll(aggregateName)))
 		}
 		waitForStallReason(w, online[0], "no peer has supplied the checkpoint of round 1")
+		w.Require(store.WriteFileAtomic(online[0].Disk, aggregateName, aggregate))
 		w.Require(online[0].PinModel(w.Context, 1))
 		w.WaitUntil("the rollback is certified", func() bool { return online[0].GetConfig().Rollback != nil })
 	})

@@ -8,17 +8,58 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
-// WriteModel writes the weights after round to w as float32 safetensors. It returns ErrNotFound, ErrPruned or
-// ErrModelUnavailable before it writes anything, unless a file proves damaged later.
+// WeightsFile is the weights of a certified model, or of one of its fragments, as float32 safetensors. It is safe for concurrent
+// use through ReadAt, which fails with ErrModelUnavailable if a file proves damaged and cannot be replaced.
+type WeightsFile struct {
+	*io.SectionReader
+	// Hash is that of the model or the fragment.
+	Hash       signing.Hash
+	checkpoint *modelstore.Reader
+}
+
+// Close closes the node's files.
+func (f *WeightsFile) Close() { f.checkpoint.Close() }
+
+// OpenWeights returns the weights after round, or ErrNotFound, ErrPruned or ErrModelUnavailable. ctx must outlast the reads.
+func (n *Node) OpenWeights(ctx context.Context, round uint64) (*WeightsFile, error) {
+	return newWeightsFile(n.openModel(ctx, round))
+}
+
+// OpenFragment is OpenWeights for one fragment.
+func (n *Node) OpenFragment(ctx context.Context, round uint64, index int) (*WeightsFile, error) {
+	if count := n.options.Genesis.Settings.GetFragmentCount(); index < 0 || index >= count {
+		return nil, fmt.Errorf("fragment %d is %w, expected 0 to %d", index, ErrNotFound, count-1)
+	}
+	if err := n.checkFinalized(round); err != nil {
+		return nil, err
+	}
+	return newWeightsFile(n.models.OpenFragment(ctx, round, index))
+}
+
+func newWeightsFile(checkpoint *modelstore.Reader, err error) (*WeightsFile, error) {
+	if err != nil {
+		return nil, err
+	}
+	weights, err := model.NewWeightsFile(checkpoint.Tensors, checkpoint.SectionReader)
+	if err != nil {
+		checkpoint.Close()
+		return nil, err
+	}
+	return &WeightsFile{weights, checkpoint.Hashes.ModelHash(), checkpoint}, nil
+}
+
+// WriteModel copies the result of OpenWeights to w. It returns the errors of that before it writes anything.
 func (n *Node) WriteModel(ctx context.Context, round uint64, w io.Writer) error {
-	checkpoint, err := n.openModel(ctx, round)
+	weights, err := n.OpenWeights(ctx, round)
 	if err != nil {
 		return err
 	}
-	defer checkpoint.Close()
-	return model.ExportWeights(w, n.options.Genesis.Model.Tensors, checkpoint)
+	defer weights.Close()
+	_, err = io.CopyBuffer(w, weights, make([]byte, model.CheckpointChunkSize))
+	return err
 }
 
 // WriteCheckpoint is WriteModel for a checkpoint file, which has the optimizer state and can found a new run.
@@ -28,7 +69,11 @@ func (n *Node) WriteCheckpoint(ctx context.Context, round uint64, w io.Writer) e
 		return err
 	}
 	defer checkpoint.Close()
-	return model.WriteCheckpointFile(w, n.options.Genesis.Model.Tensors, checkpoint.GetHash(), checkpoint)
+	file, err := model.NewCheckpointFile(checkpoint.Tensors, checkpoint.Hashes, checkpoint.SectionReader)
+	if err == nil {
+		_, err = io.CopyBuffer(w, file, make([]byte, model.CheckpointChunkSize))
+	}
+	return err
 }
 
 func (n *Node) openModel(ctx context.Context, round uint64) (*modelstore.Reader, error) {
@@ -52,9 +97,6 @@ func (n *Node) RestorePin(round uint64, file io.Reader) error {
 	if err := n.checkFinalized(round); err != nil {
 		return err
 	}
-	if err := model.SkipCheckpointDescription(file); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
-	}
 	return n.models.RestorePin(round, file)
 }
 
@@ -70,7 +112,7 @@ func (n *Node) UnpinModel(round uint64) error {
 }
 
 // ListPinnedModels returns the pinned rounds in ascending order.
-func (n *Node) ListPinnedModels() ([]uint64, error) { return n.models.ListRounds(modelstore.Pinned) }
+func (n *Node) ListPinnedModels() ([]uint64, error) { return n.models.ListPins() }
 
 // ListModels returns the rounds whose model the node stores or can rebuild from its files, in ascending order.
 func (n *Node) ListModels() ([]uint64, error) {

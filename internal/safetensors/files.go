@@ -193,7 +193,7 @@ func isAdditiveMask(decoder *tensorDecoder, name string, tensor fileTensor) bool
 // IsCheckpoint reports whether the model is a checkpoint file, which describes its tensors itself.
 func (f *Files) IsCheckpoint() bool { return f.checkpoint != nil }
 
-// NewReader returns the input of model.ReadInitialState: the checkpoint file, or the shards as one safetensors file
+// NewReader returns the input of model.ImportInitialModel: the checkpoint file, or the shards as one safetensors file
 // without the data of aliases and local tensors.
 func (f *Files) NewReader() io.Reader {
 	if f.IsCheckpoint() {

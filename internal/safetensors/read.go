@@ -74,16 +74,19 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 // With nil tensors it takes the input's floating-point tensors and those that its metadata declares, sorted by name. It returns
 // the tensors that it used.
 func Read(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weights []float32, err error) {
-	tensors, err = ReadInto(reader, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
+	tensors, err = ReadInto(reader, tensors, func(tensors []genesis.Tensor) (func(int, []float32) error, error) {
 		weights = make([]float32, genesis.Model{Tensors: tensors}.ParameterCount())
-		return func(offset int, values []float32) { copy(weights[offset:], values) }
+		return func(offset int, values []float32) error {
+			copy(weights[offset:], values)
+			return nil
+		}, nil
 	})
 	return tensors, weights, err
 }
 
-// ReadInto is Read into the memory of the function that allocate returns.
+// ReadInto is Read into the function that allocate returns, which gets each range of the parameter vector once.
 func ReadInto(reader io.Reader, tensors []genesis.Tensor,
-	allocate func([]genesis.Tensor) (store func(offset int, values []float32)),
+	allocate func([]genesis.Tensor) (store func(offset int, values []float32) error, err error),
 ) ([]genesis.Tensor, error) {
 	stored, metadata, err := readHeader(reader)
 	if err == nil && tensors == nil {
@@ -92,13 +95,15 @@ func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	if err != nil {
 		return nil, err
 	}
-	store := allocate(tensors)
+	store, err := allocate(tensors)
+	if err != nil {
+		return nil, err
+	}
 	return tensors, readValues(reader, stored, tensors, func(offset int, values []float32) error {
 		if index := codec.FindNonFinite(values); index >= 0 {
 			return newFormatError("%s is %v, expected a finite value", DescribeElement(tensors, offset+index), values[index])
 		}
-		store(offset, values)
-		return nil
+		return store(offset, values)
 	})
 }
 

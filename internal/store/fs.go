@@ -33,6 +33,8 @@ type FS interface {
 	OpenFile(name string, flag int) (File, error)
 	// Rename atomically replaces the file newName with the file oldName.
 	Rename(oldName, newName string) error
+	// Link makes newName, which must not exist, another name of the file oldName.
+	Link(oldName, newName string) error
 	// RemoveAll removes a file or a directory tree; a missing name is no error.
 	// Open files stay readable.
 	RemoveAll(name string) error
@@ -120,18 +122,56 @@ func ConcatReader(segments ...[]byte) io.Reader {
 
 // CopyFileAtomic is WriteFileAtomic for a stream. After an error of contents the file is unchanged.
 func CopyFileAtomic(fileSystem FS, name string, contents io.Reader) error {
-	temporaryName := name + ".tmp"
-	file, err := fileSystem.OpenFile(temporaryName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	return WriteFilesAtomic(fileSystem, []string{name}, func(files []File) error {
+		_, err := io.Copy(io.NewOffsetWriter(files[0], 0), contents)
+		return err
+	})
+}
+
+// WriteFilesAtomic replaces each of names, as WriteFileAtomic does, with what fill writes. If fill fails, none is replaced.
+func WriteFilesAtomic(fileSystem FS, names []string, fill func([]File) error) (err error) {
+	var files []File
+	for _, name := range names {
+		var file File
+		if file, err = fileSystem.OpenFile(name+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC); err != nil {
+			break
+		}
+		files = append(files, file)
+	}
+	if err == nil {
+		err = fill(files)
+	}
+	for _, file := range files {
+		if err == nil {
+			err = file.Sync()
+		}
+		err = errors.Join(err, file.Close())
+	}
 	if err != nil {
+		err = fmt.Errorf("write %s: %w", names[0], err)
+		for _, name := range names[:len(files)] {
+			err = errors.Join(err, fileSystem.RemoveAll(name+".tmp"))
+		}
 		return err
 	}
-	if _, err = io.Copy(io.NewOffsetWriter(file, 0), contents); err == nil {
-		err = file.Sync()
+	for _, name := range names {
+		if err := renameDurably(fileSystem, name+".tmp", name); err != nil {
+			return err
+		}
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("write %s: %w", name, err), fileSystem.RemoveAll(temporaryName))
+	return nil
+}
+
+// LinkFileAtomic durably replaces name with a hard link to source, a synced file in the same directory. Calls for one name must not overlap.
+func LinkFileAtomic(fileSystem FS, source, name string) error {
+	// The temporary name differs from that of WriteFileAtomic, which would truncate source through it.
+	temporaryName := name + ".link.tmp"
+	err := fileSystem.Link(source, temporaryName)
+	if err == nil {
+		err = renameDurably(fileSystem, temporaryName, name)
 	}
-	return renameDurably(fileSystem, temporaryName, name)
+	// rename(2) leaves both names if they already had the same file.
+	return errors.Join(err, fileSystem.RemoveAll(temporaryName))
 }
 
 // renameDurably renames a file within its directory.

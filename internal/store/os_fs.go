@@ -46,6 +46,11 @@ func (o *OSFS) Rename(oldName, newName string) error {
 	return os.Rename(o.resolvePath(oldName), o.resolvePath(newName))
 }
 
+// Link implements FS.
+func (o *OSFS) Link(oldName, newName string) error {
+	return os.Link(o.resolvePath(oldName), o.resolvePath(newName))
+}
+
 // RemoveAll implements FS.
 func (o *OSFS) RemoveAll(name string) error { return os.RemoveAll(o.resolvePath(name)) }
 

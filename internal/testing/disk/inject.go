@@ -73,6 +73,10 @@ func (f injectedFS) Rename(oldName, newName string) error {
 	return f.injector.runOperation("rename", newName, func() error { return f.FS.Rename(oldName, newName) })
 }
 
+func (f injectedFS) Link(oldName, newName string) error {
+	return f.injector.runOperation("link", newName, func() error { return f.FS.Link(oldName, newName) })
+}
+
 func (f injectedFS) RemoveAll(name string) error {
 	return f.injector.runOperation("remove", name, func() error { return f.FS.RemoveAll(name) })
 }

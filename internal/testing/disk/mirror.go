@@ -112,7 +112,9 @@ func (m *MirrorFS) evictInodes(name string) error {
 		if err != nil || info.IsDir() {
 			return err
 		}
-		delete(m.linkedPaths, filePath)
+		if delete(m.linkedPaths, filePath); info.Sys().(*syscall.Stat_t).Nlink > 1 {
+			return nil
+		}
 		defer delete(m.inodes, info.Sys().(*syscall.Stat_t).Ino)
 		return os.RemoveAll(m.getInode(info).path)
 	})
@@ -146,6 +148,13 @@ func (m *MirrorFS) Rename(oldName, newName string) error {
 	}
 	delete(m.linkedPaths, filepath.Join(m.directory, oldName))
 	return m.FS.Rename(oldName, newName)
+}
+
+// Link implements store.FS.
+func (m *MirrorFS) Link(oldName, newName string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.FS.Link(oldName, newName)
 }
 
 // RemoveAll implements store.FS.

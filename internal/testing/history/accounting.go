@@ -63,7 +63,7 @@ func (h *History) getUploadTime(node int, round uint64) time.Duration {
 
 // getDownloadTime returns the least time in which the downlink of node carries the aggregate of round.
 func (h *History) getDownloadTime(node int, round uint64) time.Duration {
-	return getTransferTime(8*float64(modelstore.GetAggregateSize(h.GetConfig(round))), h.scenario.GetNodeSettings(node).DownloadMbit)
+	return getTransferTime(8*float64(modelstore.GetAggregateSize(h.GetConfig(round), round)), h.scenario.GetNodeSettings(node).DownloadMbit)
 }
 
 func (h *History) accountForLabs(round *roundHistory) roundAccount {

@@ -103,11 +103,7 @@ func (l *launcher) buildPlan() (err error) {
 // writeFiles writes the genesis file, the plan and each local node's directory.
 // Existing data directories are kept.
 func (l *launcher) writeFiles() error {
-	state, err := model.NewState(l.Scenario.Genesis.ProtocolVersion, l.initial.tensors, l.initial.weights)
-	if err != nil {
-		return InputError{err}
-	}
-	commitment, err := model.DescribeInitialState(l.Scenario.Genesis.ProtocolVersion, l.initial.tensors, state, l.initial.recipe)
+	commitment, err := model.DescribeWeights(l.Scenario.Genesis, l.initial.tensors, l.initial.weights, l.initial.recipe)
 	if err != nil {
 		return InputError{err}
 	}

@@ -131,6 +131,21 @@ func (m *FS) Rename(oldName, newName string) error {
 	return nil
 }
 
+// Link implements store.FS. The names of a file have separate files in a clone.
+func (m *FS) Link(oldName, newName string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	oldName, newName = path.Clean(oldName), path.Clean(newName)
+	if m.files[newName] != nil {
+		return &os.LinkError{Op: "link", Old: oldName, New: newName, Err: fs.ErrExist}
+	}
+	if m.files[oldName] == nil || !m.directories[path.Dir(newName)] {
+		return &os.LinkError{Op: "link", Old: oldName, New: newName, Err: fs.ErrNotExist}
+	}
+	m.files[newName] = m.files[oldName]
+	return nil
+}
+
 // RemoveAll implements store.FS. The removal of a directory is durable at once.
 func (m *FS) RemoveAll(name string) error {
 	m.mutex.Lock()

@@ -43,6 +43,8 @@ type Options struct {
 	Timeout time.Duration
 	// Link is every lab's access link. The default has no bandwidth limit and a round trip of 2 ms.
 	Link link.Profile
+	// FragmentCount is the setting fragment_count. Zero selects 1.
+	FragmentCount int
 	// EditGenesis, if set, changes the genesis file.
 	EditGenesis func(*genesis.File)
 }
@@ -87,7 +89,10 @@ func RunSerially(t *testing.T, options Options, test func(t *testing.T, network 
 		}
 		defer network.close()
 		network.Config = testnetwork.New(options.Labs, options.FullNodes, func(file *genesis.File) {
-			file.Model = testmodel.Build(Tensors, BuildVector(0, 0, 1), []byte(Recipe))
+			if options.FragmentCount > 1 {
+				file.Settings.FragmentCount = options.FragmentCount
+			}
+			file.Model = testmodel.BuildWithSettings(file.Settings, Tensors, BuildVector(0, 0, 1), []byte(Recipe))
 			file.Settings.RoundPeriod = genesis.Duration(options.Period)
 			if options.EditGenesis != nil {
 				options.EditGenesis(file)

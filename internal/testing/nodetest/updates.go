@@ -11,13 +11,14 @@ import (
 // Tensors is the model of every network.
 var Tensors = []genesis.Tensor{{Name: "weight", Shape: []int{64, 64}}}
 
-// BuildUpdate returns a direction that all labs share in round, plus noise that depends on the lab and variant.
+// BuildUpdate returns, for the fragment of round, a direction that all labs share in round, plus noise that depends on the lab and variant.
 func (l *Lab) BuildUpdate(round, variant uint64) *bytes.Buffer {
 	values := BuildVector(round, 0, 0.005)
 	for index, noise := range BuildVector(round, 1+uint64(l.Index)+variant<<32, 0.01) {
 		values[index] += noise
 	}
-	return EncodeVector(values)
+	fragment := l.network.Config.Fragment(round)
+	return encodeTensors(fragment.Tensors, values[:fragment.ParameterCount()])
 }
 
 // BuildVector returns normal values, with the standard deviation scale, that depend only on round and stream.
@@ -31,9 +32,11 @@ func BuildVector(round, stream uint64, scale float64) []float32 {
 }
 
 // EncodeVector returns values as a safetensors file of Tensors.
-func EncodeVector(values []float32) *bytes.Buffer {
+func EncodeVector(values []float32) *bytes.Buffer { return encodeTensors(Tensors, values) }
+
+func encodeTensors(tensors []genesis.Tensor, values []float32) *bytes.Buffer {
 	var buffer bytes.Buffer
-	if err := safetensors.Write(&buffer, Tensors, values); err != nil {
+	if err := safetensors.Write(&buffer, tensors, values); err != nil {
 		panic(err)
 	}
 	return &buffer

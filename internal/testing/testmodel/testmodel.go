@@ -7,13 +7,14 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 )
 
-// Build returns a genesis file's commitment to weights and to recipe, which may be empty. It panics if they are invalid.
+// Build is BuildWithSettings for the default settings.
 func Build(tensors []genesis.Tensor, weights []float32, recipe []byte) genesis.Model {
-	state, err := model.NewState(genesis.ProtocolVersion, tensors, weights)
-	if err != nil {
-		panic(err)
-	}
-	commitment, err := model.DescribeInitialState(genesis.ProtocolVersion, tensors, state, recipe)
+	return BuildWithSettings(genesis.DefaultSettings(), tensors, weights, recipe)
+}
+
+// BuildWithSettings returns a genesis file's commitment to weights and to recipe, which may be empty. It panics if they are invalid.
+func BuildWithSettings(settings genesis.Settings, tensors []genesis.Tensor, weights []float32, recipe []byte) genesis.Model {
+	commitment, err := model.DescribeWeights(settings, tensors, weights, recipe)
 	if err != nil {
 		panic(err)
 	}

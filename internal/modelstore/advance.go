@@ -1,0 +1,197 @@
+package modelstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/store"
+)
+
+// runInOrder starts task after the earlier ones, so that only one at a time changes the current fragment.
+func (s *Store) runInOrder(task func()) {
+	previous, done := s.lastTask, make(chan struct{})
+	s.lastTask = done
+	s.goroutines.Go(func() {
+		defer close(done)
+		<-previous
+		task()
+	})
+}
+
+// startModelJob takes the parts of the aggregate that compute applies, or nil.
+func (s *Store) startModelJob(round uint64, parts [][]byte, compute func() (genesis.FragmentHashes, error)) {
+	s.runInOrder(func() {
+		var standings certificate.Optional[certificate.Standings]
+		hashes, err := compute()
+		if err == nil && parts != nil {
+			standings, err = newRules(s.history.GetConfig(round), round).ReadStandings(segmentReader(parts))
+		}
+		if _, isMissing := errors.AsType[*aggregation.MissingFragmentsError](err); err != nil && !isMissing && s.ctx.Err() == nil {
+			s.options.Logger.Error("advance the model", "error", err)
+		}
+		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
+			machine.HandleModel(now, hashes, standings, err)
+		})
+	})
+}
+
+// getNextFragment returns the fragment of base that the following round steps.
+func (s *Store) getNextFragment(base aggregation.Model) aggregation.Blob {
+	return base.GetCheckpoint(s.genesis.FragmentIndex(base.Round + 1))
+}
+
+// stepModel returns once the aggregate is durable: a model signature promises that it survives the deletion of the payloads.
+func (s *Store) stepModel(base aggregation.Model, job *aggregation.Step, parts [][]byte) (genesis.FragmentHashes, error) {
+	round, fragment := job.Round, s.getNextFragment(base)
+	if err := s.holdFragment(s.ctx, fragment, verifyAndFetch); err != nil {
+		return "", fmt.Errorf("read the base of round %d: %w", round, err)
+	}
+	var writer sync.WaitGroup
+	var writeError error
+	writer.Go(func() {
+		// A rollback or skip of the round that was not certified may have left its checkpoint.
+		removeError := s.removeFiles(s.listFragments(Checkpoint, round)...)
+		writeError = errors.Join(removeError, s.repeatUntilDurable(func() error { return s.writeFile(newAggregateID(round), store.ConcatReader(parts...)) }))
+	})
+	state := s.current.take()
+	err := s.applyRound(state, round, job.Table, parts...)
+	s.putResult(fragment.Index, state)
+	writer.Wait()
+	if err != nil {
+		return "", fmt.Errorf("apply the aggregate of round %d: %w", round, err)
+	}
+	return base.Fragments.With(int(fragment.Index), state.GetHash()), writeError
+}
+
+// putResult makes state the current fragment. A change of its format has moved it to another buffer.
+func (s *Store) putResult(index uint8, state *model.State) {
+	s.fragmentBuffer = state.GetCheckpoint()
+	s.current.put(index, state)
+}
+
+// applyRound applies the aggregate of round to state. table may be nil if the round is certified.
+func (s *Store) applyRound(state *model.State, round uint64, table certificate.Table, segments ...[]byte) error {
+	config := s.history.GetConfig(round)
+	if table == nil && !config.Settings.Has(genesis.RuleClippedMean) { // No later version's step depends on the table.
+		decision, err := s.options.Chain.GetArchive().GetDecision(round)
+		if err != nil {
+			return err
+		}
+		table = decision.Table
+	}
+	return applyAggregate(state, config, round, table, segments...)
+}
+
+// finalizeModel stores what the round of finalized has changed, and then reads the next round's fragment. The aggregate is
+// durable, so a crash before that loses nothing.
+func (s *Store) finalizeModel(finalized aggregation.Model) {
+	previous := s.finalized
+	s.finalized = finalized
+	s.runInOrder(func() {
+		round := finalized.Round
+		stepped, next := finalized.GetCheckpoint(s.genesis.FragmentIndex(round)), s.getNextFragment(finalized)
+		s.rememberTree(stepped)
+		if round%s.getCheckpointInterval(round) == 0 {
+			s.storeCheckpoint(stepped)
+		} else if next.Index != stepped.Index && finalized.Hash != previous.Hash {
+			s.storeCurrentFragment(stepped, Latest)
+		}
+		s.requestBackfill(round)
+		if err := s.holdFragment(s.ctx, next, verifyAndFetch); err != nil && s.ctx.Err() == nil {
+			s.options.Logger.Warn("read the fragment of the next round", "round", round+1, "error", err)
+		}
+		if len(s.fragmentBuffer) >= largeModelBytes {
+			runtime.GC()
+		}
+	})
+}
+
+// storeCurrentFragment makes checkpoint durable if it is the current fragment, and deletes the Latest file that it supersedes.
+func (s *Store) storeCurrentFragment(checkpoint aggregation.Blob, kind Kind) {
+	if isCurrent, err := s.writeCurrentFragment(checkpoint, fileID{kind, checkpoint.Round, checkpoint.Index}); !isCurrent || err != nil {
+		return
+	}
+	latest, err := s.files.listFiles(Latest)
+	for _, id := range latest {
+		if id.fragment == checkpoint.Index && id.round < checkpoint.Round {
+			err = errors.Join(err, s.removeFiles(id))
+		}
+	}
+	if err != nil {
+		s.options.ReportDiskFailure(fmt.Errorf("prune fragments: %w", err))
+	}
+}
+
+// writeCurrentFragment stores checkpoint as id if it is the current fragment. Only a task of runInOrder may call it.
+func (s *Store) writeCurrentFragment(checkpoint aggregation.Blob, id fileID) (isCurrent bool, _ error) {
+	state, release := s.current.acquire(checkpoint)
+	if state == nil {
+		return false, nil
+	}
+	release()
+	return true, s.repeatUntilDurable(func() error { return s.writeFile(id, bytes.NewReader(state.GetCheckpoint())) })
+}
+
+// storeCheckpoint makes the model durable in whose round stepped is, and then prunes the files that it supersedes.
+func (s *Store) storeCheckpoint(stepped aggregation.Blob) {
+	round := stepped.Round
+	// Only the Load that produced the model can have stored it.
+	if !s.files.exists(fileID{Checkpoint, round, stepped.Index}) {
+		s.storeCurrentFragment(stepped, Checkpoint)
+	}
+	if s.completeCheckpoint(round, verifyAndFetch); s.ctx.Err() != nil {
+		return
+	}
+	if err := s.pruneFiles(round); err != nil {
+		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
+	}
+	s.scrubNextModel()
+	// An aggregate is kept for too few rounds to get a turn, so each is checked once.
+	for age := range min(round, aggregation.GetCheckpointInterval(s.genesis)) {
+		s.suspectFile(newAggregateID(round - age))
+	}
+}
+
+// completeCheckpoint stores the fragments that the checkpoint of round lacks. It links those that have a file without hashing them,
+// because the next cycle reads each. After a failure, backfillFiles or the next checkpoint makes up for it.
+func (s *Store) completeCheckpoint(round uint64, fallback verification) {
+	for _, id := range s.listAbsentFragments(Checkpoint, round) {
+		stored := &storedFragment{store: s, index: id.fragment}
+		if stored.open(s.ctx, round) != nil || !stored.linkAs(id) {
+			if err := s.storeFragment(s.ctx, id, fallback); err != nil && s.ctx.Err() == nil {
+				s.options.Logger.Warn("store a checkpoint", "file", id, "error", err)
+			}
+		}
+		stored.close()
+	}
+}
+
+// repeatUntilDurable retries write through a disk failure. It fails only if the source of the write does, or the Store is closed.
+func (s *Store) repeatUntilDurable(write func() error) error {
+	for {
+		err := write()
+		_, isSourceError := errors.AsType[sourceError](err)
+		s.mutex.Lock()
+		if s.writeError = err; isSourceError {
+			s.writeError = nil
+		}
+		s.mutex.Unlock()
+		if err == nil || isSourceError {
+			return err
+		}
+		s.options.ReportDiskFailure(err)
+		if !parallel.Sleep(s.ctx, timing.Defaults.PollInterval) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package modelstore
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/store"
+)
+
+// ImportInitialModel stores safetensors or a checkpoint file as the model of round 0, if it has the hash in config.
+func (f *Files) ImportInitialModel(config *genesis.Config, file io.Reader) error {
+	return f.importModel(Checkpoint, config, 0, file, model.ImportInitialModel, func(hashes genesis.FragmentHashes) error {
+		if hashes != config.InitialFragmentHashes() {
+			return fmt.Errorf("its hash is %s, but the genesis file has initial_hash %s", hashes.ModelHash(), config.Model.InitialHash)
+		}
+		return nil
+	})
+}
+
+// importModel durably stores the fragments that read cuts from file, unless check refuses their hashes. A crash may leave some
+// of them. An error that the disk has not caused is a sourceError.
+func (f *Files) importModel(kind Kind, config *genesis.Config, round uint64, file io.Reader,
+	read func(io.Reader, model.ImportOptions) (model.ImportedModel, error), check func(genesis.FragmentHashes) error,
+) error {
+	names := make([]string, config.Settings.GetFragmentCount())
+	for index := range names {
+		names[index] = FormatFragmentName(kind, round, index)
+	}
+	fill := func(files []store.File) error {
+		var writeError atomic.Pointer[error]
+		options := model.NewImportOptions(config.Settings)
+		options.Tensors, options.Write = config.Model.Tensors, func(fragment int, chunk []byte, offset int64) error {
+			_, err := files[fragment].WriteAt(chunk, offset)
+			if err != nil {
+				writeError.Store(&err)
+			}
+			return err
+		}
+		imported, err := read(file, options)
+		if err == nil {
+			err = check(imported.Hashes)
+		}
+		if failure := writeError.Load(); failure != nil {
+			return *failure
+		} else if err != nil {
+			return sourceError{err}
+		}
+		return nil
+	}
+	return f.runWrite(kind, round, func() error { return store.WriteFilesAtomic(f.fileSystem, names, fill) })
+}
