@@ -29,7 +29,7 @@ type Event struct {
 	// Header and Pieces are set for EventPublish. Pieces must not be modified.
 	Header *certificate.Header
 	Pieces [][]byte
-	// TimeLeft is set for an EventDeadline that precedes the expiry of the node's timer.
+	// TimeLeft is the time from an EventDeadline to the expiry of the node's timer. It is negative after a postponement.
 	TimeLeft time.Duration
 	// Decision and EventCount are set for EventDecision. EventCount is the size
 	// of the local DAG, and 0 if the node had none for the round.

@@ -35,6 +35,8 @@ type schedule struct {
 
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
+	// postponement is the argument of PostponeDeadline.
+	postponement time.Duration
 	// expectedTick is the argument next of ExpectTick, and pauseRecoveryEnd the time before which timer is ignored after a pause.
 	expectedTick     machine.Deadline
 	pauseRecoveryEnd time.Duration
@@ -107,6 +109,13 @@ func (r *Round) SetDeadline(at time.Duration) {
 	}
 	r.schedule.timer = machine.At(at)
 	r.hasInput = true
+}
+
+// PostponeDeadline sets the time by which the own deadline event follows the argument of SetDeadline. It may fall again.
+func (r *Round) PostponeDeadline(now, delay time.Duration) {
+	s := r.schedule
+	r.hasInput = r.hasInput || delay < s.postponement && !s.hasMarkedDeadline && s.timer.IsDue(now+r.timing.MaintenanceInterval)
+	s.postponement = delay
 }
 
 // ExpectTick declares that the driver calls it again by next, unless the process is paused.
@@ -210,7 +219,7 @@ func (s *schedule) countDeadlineEvent(event *dag.Event) {
 
 // checkTimers enters the phases that the time alone decides. The deadline must be overdue by deadlineDelay.
 func (r *Round) checkTimers(deadlineDelay time.Duration) {
-	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, deadlineDelay) && r.checkOrArmTimer(r.schedule.pauseRecoveryEnd) {
+	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, r.schedule.postponement+deadlineDelay) && r.checkOrArmTimer(r.schedule.pauseRecoveryEnd) {
 		r.schedule.markDeadline()
 	}
 	if !r.schedule.hasCut && r.grace.isGraceOver() && !r.isAwaitingAudits() {

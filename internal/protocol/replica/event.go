@@ -59,7 +59,7 @@ type Event struct {
 	Header    *certificate.Header
 	Decision  *certificate.Decision
 	ModelHash signing.Hash
-	// TimeLeft is set for an EventDeadline that precedes the expiry of the node's timer.
+	// TimeLeft is the time from an EventDeadline to the expiry of the node's timer. It is negative after a postponement.
 	TimeLeft time.Duration
 	// Consensus, for reading only, is set for EventDecision and EventDrained if the node has a DAG of the round.
 	Consensus *consensus.Round

@@ -60,7 +60,7 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 		return fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
 	case r.round.permission < signer.PermitHeader:
 		return fmt.Errorf("%w: the node may not sign in round %d yet", ErrNotSigning, number)
-	case r.isClosed() || r.round.consensus != nil && r.getTimeToDeadline() == 0:
+	case r.isClosed() || r.round.consensus != nil && r.isPastDeadline():
 		// A light node emits no deadline event, so its header can count after its own deadline.
 		return NewLateError(number)
 	}

@@ -31,7 +31,8 @@ func (r *Replica) GetNextTick() time.Duration {
 		}
 	}
 	if r.round != nil && r.round.state == stateOpen {
-		next.Merge(r.round.deadline.Get())
+		deadline, isSet := r.round.deadline.Get()
+		next.Merge(deadline+r.round.postponement, isSet)
 	}
 	at, _ := next.Get()
 	return at

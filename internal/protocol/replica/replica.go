@@ -174,9 +174,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	}
 	r.advanceRelay()
 	r.advanceCatchUp()
-	if r.round != nil && r.round.consensus != nil {
-		r.round.consensus.Load.FallbackLag = r.catchUp.GetLag()
-	}
+	r.followLag()
 	r.advanceSigner()
 	// A new table must reach dispersal first, or the complete stripes of the previous one would count for it.
 	r.advanceAggregation()

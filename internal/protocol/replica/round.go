@@ -51,6 +51,8 @@ type round struct {
 	state roundState
 	// deadline is unset until the timer of round 1 starts.
 	deadline machine.Deadline
+	// postponement is what a saturated CPU adds to deadline.
+	postponement time.Duration
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission
@@ -156,7 +158,7 @@ func (r *Replica) enterState(state roundState) {
 			clock.MarkPassed()
 		}
 		deadline, _ := round.deadline.Get()
-		r.emit(Event{Kind: EventDeadline, Round: round.Round, TimeLeft: max(deadline-r.now, 0)})
+		r.emit(Event{Kind: EventDeadline, Round: round.Round, TimeLeft: max(deadline-r.now, -round.postponement)})
 	}
 	if round.state = state; state == stateCut {
 		// The wait for uploads before the deadline is no stall.
@@ -181,7 +183,7 @@ func (r *Replica) applyDecision(decision certificate.Decision) {
 }
 
 func (r *Replica) advanceRounds() {
-	if r.round != nil && r.round.deadline.IsDue(r.now) {
+	if r.round != nil && r.isPastDeadline() {
 		r.enterState(stateDeadline)
 	}
 	for _, round := range [...]*round{r.draining, r.round} {

@@ -34,6 +34,24 @@ func (r *Replica) followDeadline() {
 	}
 }
 
+// followLag postpones a full node's deadline while its CPU is saturated. Updates that were published as advised are then
+// still being encoded, and their headers are still spreading (journal/bugs/bug-headers-late-on-saturated-hosts.md).
+func (r *Replica) followLag() {
+	round := r.round
+	if round == nil || round.consensus == nil {
+		return
+	}
+	if round.consensus.Load.FallbackLag = r.catchUp.GetLag(); round.state == stateOpen {
+		round.postponement = r.getSchedule().SaturationDelay(max(round.consensus.GetLag(), r.catchUp.GetLag()))
+		round.consensus.PostponeDeadline(r.now, round.postponement)
+	}
+}
+
+// isPastDeadline reports whether the open round's postponed deadline has come.
+func (r *Replica) isPastDeadline() bool {
+	return r.round.state > stateOpen || r.round.deadline.IsDue(r.now-r.round.postponement)
+}
+
 // observeClosing takes a quorum's signatures that the open round is closed.
 func (r *Replica) observeClosing(basis roundclock.Basis) {
 	if r.enterState(stateDeadline); !r.isClosed() {

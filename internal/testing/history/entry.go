@@ -117,7 +117,7 @@ type Entry struct {
 	Loss           float64      `json:"loss,omitempty"`
 	Pieces         [][]byte     `json:"pieces,omitempty"`
 
-	// TimeLeft is what remains on the node's timer at KindDeadline, if the round closes early.
+	// TimeLeft is what remains on the node's timer at KindDeadline, if the round closes early. It is negative after a postponement.
 	TimeLeft time.Duration `json:"time_left,omitempty"`
 
 	Usage    *Usage                        `json:"usage,omitempty"`

@@ -5,8 +5,6 @@ import (
 	"io"
 	"regexp"
 	"testing"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // checkSaturatedSeed runs the scenario of TestAdvisedUpdatesAreAcceptedOnSaturatedCPUs with another seed and cpu_speed.
@@ -22,13 +20,10 @@ func TestSlowAuditDoesNotEmptyARound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	// TestSaturatedSeedsLoseNoTimelyUpdate covers this open bug.
-	missingPattern := regexp.MustCompile(`^4 of 4 rounds have finished: \[( ?failure in round \d: \d+ of \d+ timely honest updates were accepted, ` +
-		`expected all; lost were those of labs \d+(,\d+){0,2}, the first as missing)+\]$`)
 	for _, seed := range []uint64{4, 10, 20, 22} {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
-			if err := checkSaturatedSeed(t, seed, 0.002, nil); err != nil && !missingPattern.MatchString(err.Error()) {
+			if err := checkSaturatedSeed(t, seed, 0.002, nil); err != nil {
 				t.Error(err)
 			}
 		})
@@ -40,10 +35,8 @@ func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	knownbug.ExpectFailure(t, `lost were those of labs [-,\d]+, the first as missing`, func(t *testing.T) {
-		runSeeds(t, 12, func(seed uint64, trace io.Writer) (string, error) {
-			return "", checkSaturatedSeed(t, seed, 0.002, trace)
-		})
+	runSeeds(t, 12, func(seed uint64, trace io.Writer) (string, error) {
+		return "", checkSaturatedSeed(t, seed, 0.002, trace)
 	})
 }
 
