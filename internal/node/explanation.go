@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/wire"
@@ -76,7 +77,12 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 func (n *Node) findOwnExplanation(ctx context.Context, from resource.Sender, round uint64, participant genesis.Participant) (*explain.Record, error) {
 	record, err := callOnLoopFor(ctx, n, from, func(l *loop) (*explain.Record, error) {
 		if core := l.replica.FindConsensus(round); core != nil && core.GetGraph().Config.IsActive(participant) {
-			return new(explain.NewRecord(core.Explain(participant))), nil
+			start, record := n.now(), explain.NewRecord(core.Explain(participant))
+			// That decodes all refusals of the round, of which there can be n times f.
+			if from != resource.SenderAPI {
+				n.chargeCall(genesis.Participant(from), int((n.now()-start)/resource.TimePerCost))
+			}
+			return &record, nil
 		}
 		return nil, nil
 	})
@@ -133,7 +139,7 @@ func (n *Node) serveExplanation(ctx context.Context, caller genesis.Participant,
 	round, participant := reader.Uint64(), genesis.Participant(reader.Uint32())
 	// A request may read a whole round's file, whose size grows with the square of the roster.
 	memberCount := len(n.GetConfig().Members)
-	if err := errors.Join(reader.Finish(), admitInput(ctx, n.chargeCall, caller, max(memberCount*memberCount/8, catchup.SignatureCost))); err != nil {
+	if err := errors.Join(reader.Finish(), admitInput(ctx, n.chargeCall, caller, max(memberCount*memberCount/8, replica.ExpensiveInputCost))); err != nil {
 		return nil, err
 	}
 	record, err := n.findOwnExplanation(ctx, resource.Sender(caller), round, participant)

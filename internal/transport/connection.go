@@ -21,7 +21,8 @@ const (
 	kindCall // Carries only calls, between nodes that are not neighbours.
 	kindDownloadTest
 	kindUploadTest
-	kindPing // Ends after the hellos.
+	kindPing    // Ends after the hellos.
+	kindRefusal // The acceptor's answer to a suspended peer.
 
 	connectionKindCount
 )

@@ -142,8 +142,11 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 // dial returns an authenticated connection on which no hello has been sent.
 func (h *Host) dial(ctx context.Context, p *peer, kind connectionKind) (*connection, error) {
 	h.mutex.Lock()
-	address := p.address
+	address, isRefused := p.address, time.Now().Before(p.refusedUntil)
 	h.mutex.Unlock()
+	if isRefused {
+		return nil, fmt.Errorf("dial participant %d: %w", p.id, errRefused)
+	}
 	if address == "" {
 		return nil, fmt.Errorf("%w: participant %d has no address", ErrNotNeighbor, p.id)
 	}
@@ -195,7 +198,13 @@ func (c *connection) exchangeHello(ctx context.Context, local purposeState) (pur
 		c.close(err)
 		return purposeState{}, c.closeError()
 	}
-	_, remote, err := c.receiveHello(ctx)
+	kind, remote, err := c.receiveHello(ctx)
+	if kind == kindRefusal {
+		c.close(errRefused)
+		c.host.mutex.Lock()
+		defer c.host.mutex.Unlock()
+		c.peer.refusedUntil, err = time.Now().Add(refusalDuration), errRefused
+	}
 	return remote, err
 }
 
@@ -260,8 +269,10 @@ func (h *Host) acceptConnection(ctx context.Context, raw net.Conn) error {
 	if c.kind, remote, err = c.receiveHello(ctx); err != nil {
 		return err
 	}
-	h.waitForRelease(ctx, c.peer)
-	if err = h.admitConnection(c, remote); err != nil {
+	if err = h.admitConnection(c, remote); err == errSuspended {
+		_, _ = c.stream.Write(encodeHello(kindRefusal, purposeState{})) // It fits into the empty send buffer.
+	}
+	if err != nil {
 		c.close(err)
 	}
 	return err
@@ -274,7 +285,7 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	if !p.connectionBudget.Take(h.getUptime(), resource.Limit{Rate: MaxConnectionsPerSecond, Burst: 2 * MaxConnectionsPerSecond}, 1) {
 		return fmt.Errorf("participant %d exceeds %d connections per second", p.id, MaxConnectionsPerSecond)
 	}
-	if p.suspension != nil {
+	if p.isSuspended {
 		return errSuspended
 	}
 	if p.isGuest && c.kind != kindCall {
@@ -290,8 +301,9 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	case kindDownloadTest, kindUploadTest, kindPing:
 		h.serveRateTest(c)
 		return nil
-	default:
+	case kindCall:
 		c.hello = encodeHello(c.kind, purposeState{})
 		return h.installCallConnection(&p.inboundCalls, c)
 	}
+	return fmt.Errorf("participant %d has dialed with connection kind %d", p.id, c.kind)
 }

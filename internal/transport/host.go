@@ -87,7 +87,8 @@ type peer struct {
 	dialing                     bool
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.
 	redial                      fetch.Backoff
-	suspension                  chan struct{} // Not nil while the peer is suspended, and closed at its release.
+	isSuspended                 bool
+	refusedUntil                time.Time // See refusalDuration.
 	nextGrantSweep              [purposeCount]int
 	rateTestBudget              resource.Bucket
 	connectionBudget            resource.Bucket

@@ -511,13 +511,20 @@ func TestSuspendedPeerHasNoLinkAndNoCallUntilItsRelease(t *testing.T) {
 	second.SetNeighbors(PurposeGossip, []genesis.Participant{0})
 	first.SetSuspended([]genesis.Participant{1})
 	waitForNeighbors(t, second, PurposeGossip)
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	if _, err := second.Call(ctx, 0, ChannelSync, nil); err == nil || len(first.GetNeighbors(PurposeGossip)) > 0 {
-		t.Errorf("the suspended peer's call has the error %v, and the neighbours are %v", err, first.GetNeighbors(PurposeGossip))
+	var sentBytes [2]uint64
+	for index := range sentBytes {
+		if _, err := second.Call(t.Context(), 0, ChannelSync, nil); !errors.Is(err, errRefused) || len(first.GetNeighbors(PurposeGossip)) > 0 {
+			t.Errorf("the suspended peer's call has the error %v, and the neighbours are %v", err, first.GetNeighbors(PurposeGossip))
+		}
+		time.Sleep(RedialBackoff.Min) // A concurrent dial of the link ends.
+		sentBytes[index] = second.GetTraffic().WireBytesSent
+	}
+	if sentBytes[1] > sentBytes[0] {
+		t.Errorf("the peer has sent %d bytes after the refusal, expected no further handshake", sentBytes[1]-sentBytes[0])
 	}
 	first.SetSuspended(nil)
 	waitForNeighbors(t, first, PurposeGossip, 1)
+	waitForNeighbors(t, second, PurposeGossip, 0)
 	if _, err := second.Call(t.Context(), 0, ChannelSync, nil); err != nil {
 		t.Errorf("the released peer's call has the error %v", err)
 	}

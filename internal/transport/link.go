@@ -37,7 +37,7 @@ func (h *Host) maintainLink(p *peer) {
 }
 
 func (h *Host) needsDial(p *peer) bool {
-	return h.started && p.requested != 0 && p.link == nil && p.suspension == nil && p.address != "" && p.ctx.Err() == nil
+	return h.started && p.requested != 0 && p.link == nil && !p.isSuspended && p.address != "" && p.ctx.Err() == nil
 }
 
 func (h *Host) redial(p *peer) {
@@ -133,7 +133,7 @@ func (h *Host) replaceLink(p *peer, l *link) {
 	}
 	p.link = l
 	if l != nil {
-		l.bulkReady, l.startSweep = make(chan struct{}), h.sweepCount
+		l.bulkReady, l.startSweep, p.refusedUntil = make(chan struct{}), h.sweepCount, time.Time{}
 		h.links[p.id] = l
 	}
 }

@@ -1,49 +1,36 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-var errSuspended = errors.New("the peer is suspended after a flood or invalid input")
+// refusalDuration is the time for which a node does not dial a peer that has answered with kindRefusal. Each dial costs
+// both a TLS handshake. A peer that releases the node dials it, if it requests it as a neighbour.
+const refusalDuration = 30 * time.Second
+
+var (
+	errSuspended = errors.New("the peer is suspended after a flood or invalid input")
+	errRefused   = errors.New("the peer has suspended this node after a flood or invalid input")
+)
 
 // SetSuspended replaces the peers that get no link, and whose calls are not served. This node may still call them.
 func (h *Host) SetSuspended(ids []genesis.Participant) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for id, p := range h.peers {
-		switch isSuspended := slices.Contains(ids, id); {
-		case isSuspended && p.suspension == nil:
-			p.suspension = make(chan struct{})
-			if p.link != nil {
-				p.link.control.close(errSuspended)
-			}
-			if p.inboundCalls != nil {
-				p.inboundCalls.close(errSuspended)
-			}
-		case !isSuspended && p.suspension != nil:
-			close(p.suspension)
-			p.suspension = nil
+		if p.isSuspended = slices.Contains(ids, id); !p.isSuspended {
 			h.maintainLink(p)
+			continue
 		}
-	}
-}
-
-// waitForRelease leaves the hello of a suspended peer unanswered for up to handshakeTimeout, because it would answer an
-// immediate refusal with another TLS handshake.
-func (h *Host) waitForRelease(ctx context.Context, p *peer) {
-	h.mutex.Lock()
-	suspension := p.suspension
-	h.mutex.Unlock()
-	if suspension != nil {
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		select {
-		case <-suspension:
-		case <-ctx.Done():
+		if p.link != nil {
+			p.link.control.close(errSuspended)
+		}
+		if p.inboundCalls != nil {
+			p.inboundCalls.close(errSuspended)
 		}
 	}
 }

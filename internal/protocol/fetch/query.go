@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -70,7 +71,7 @@ func (q *Query[R]) RetrySoon(now time.Duration) {
 }
 
 // selectPeers returns the peers to call now, and arms next with the time at which there may be others.
-func (q *Query[R]) selectPeers(now time.Duration, isCPUSaturated bool, next *machine.Deadline) (peers []genesis.Participant) {
+func (s *Queries[R]) selectPeers(now time.Duration, q *Query[R], next *machine.Deadline) (peers []genesis.Participant) {
 	if q.retry.Expire(now) {
 		for _, peer := range q.failed {
 			delete(q.called, peer)
@@ -82,13 +83,13 @@ func (q *Query[R]) selectPeers(now time.Duration, isCPUSaturated bool, next *mac
 		slowCount++
 	}
 	window := q.timing.QueryWindow + queryWindowGrowth*q.acceptedCount
-	if isCPUSaturated {
+	if s.IsCPUSaturated {
 		window = saturatedQueryWindow
 	}
 	// A third of the peers may never answer, so Required/2 spare calls start at once. Each slow call adds another.
 	callLimit := min(slowCount+min(window, q.Required*3/2-q.acceptedCount+slowCount), maxQueryCalls)
 	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {
-		peer, found := q.Peers.Next(func(peer genesis.Participant) bool { return !q.called[peer] })
+		peer, found := q.Peers.Next(func(peer genesis.Participant) bool { return !q.called[peer] && s.takeCallToken(now, peer, next) })
 		if !found {
 			break
 		}
@@ -101,6 +102,15 @@ func (q *Query[R]) selectPeers(now time.Duration, isCPUSaturated bool, next *mac
 	}
 	next.Merge(q.retry.Get())
 	return peers
+}
+
+// takeCallToken reports whether resource.QueryLimit allows a call to peer, and otherwise arms next with the time at which it does.
+func (s *Queries[R]) takeCallToken(now time.Duration, peer genesis.Participant, next *machine.Deadline) bool {
+	bucket := s.buckets[peer]
+	isAllowed := bucket.Take(now, resource.QueryLimit, 1)
+	s.buckets[peer] = bucket
+	next.Merge(now+bucket.GetDelay(now, resource.QueryLimit, 1), !isAllowed)
+	return isAllowed
 }
 
 func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, reply *R) {
@@ -127,9 +137,10 @@ type Queries[R any] struct {
 	// IsCPUSaturated says that calls are slow because of the node's CPU, so that further ones would delay them more.
 	IsCPUSaturated bool
 
-	active []*Query[R]
-	calls  map[machine.CallID]issuedCall[R]
-	lastID machine.CallID
+	active  []*Query[R]
+	calls   map[machine.CallID]issuedCall[R]
+	lastID  machine.CallID
+	buckets map[genesis.Participant]resource.Bucket
 }
 
 type issuedCall[R any] struct {
@@ -148,12 +159,12 @@ func (s *Queries[R]) Start(query *Query[R]) *Query[R] {
 // IssueCalls adds the calls that are due to output, and returns when it must be called again without a reply.
 func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, output *machine.Output) (next machine.Deadline) {
 	if s.calls == nil {
-		s.calls = map[machine.CallID]issuedCall[R]{}
+		s.calls, s.buckets = map[machine.CallID]issuedCall[R]{}, map[genesis.Participant]resource.Bucket{}
 	}
 	s.active = slices.DeleteFunc(s.active, func(query *Query[R]) bool { return !query.isActive })
 	for _, query := range s.active {
 		var request []byte
-		for _, peer := range query.selectPeers(now, s.IsCPUSaturated, &next) {
+		for _, peer := range s.selectPeers(now, query, &next) {
 			if request == nil {
 				request = query.BuildRequest()
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // Each query needs 401 replies of 600 peers, of which the first faultyCount refuse or never answer.
@@ -54,5 +55,34 @@ func TestQueryTimeAndCalls(t *testing.T) {
 		if now > test.maxTime || callCount > test.maxCallCount || query.IsActive() == (len(accepted) == 401) {
 			t.Errorf("%s: %d calls give %d distinct replies in %v", name, callCount, len(accepted), now)
 		}
+	}
+}
+
+// A client can make its node start one confirmation after another.
+func TestQueriesKeepTheLimitOfCallsToOnePeer(t *testing.T) {
+	const duration = 10 * time.Second
+	var queries Queries[bool]
+	var query *Query[bool]
+	callCount := 0
+	for now := time.Duration(0); now <= duration; {
+		if !query.IsActive() {
+			query = queries.Start(&Query[bool]{
+				Peers: NewRotation([]genesis.Participant{0}, nil), Required: 1, BuildRequest: func() []byte { return []byte{1} },
+				Accept: func(genesis.Participant, *bool) bool { return true },
+			})
+		}
+		var output machine.Output
+		next, _ := queries.IssueCalls(now, machine.ChannelSync, &output).Get()
+		for _, call := range output.Calls {
+			callCount, next = callCount+1, now+time.Millisecond
+			queries.HandleReply(next, call.ID, call.Peer, new(true))
+		}
+		if next <= now {
+			t.Fatalf("the next call is due at %v, expected a time after %v", next, now)
+		}
+		now = next
+	}
+	if expected := int(resource.QueryLimit.Burst + resource.QueryLimit.Rate*duration.Seconds()); callCount < expected-1 || callCount > expected {
+		t.Errorf("%d calls in %v, expected %d", callCount, duration, expected)
 	}
 }

@@ -16,9 +16,9 @@ const (
 	// MaxResendBytesPerSecond bounds what it is sent beyond each item twice, whatever it requests.
 	MaxResendBytesPerSecond = 256 << 10
 	// RedundantBytesPerSecond and RedundantBurstBytes are free for its input that yields no new item, beyond each
-	// item twice. An overloaded node requests that many duplicates from honest neighbours.
-	RedundantBytesPerSecond = 64 << 10
-	RedundantBurstBytes     = 1 << 20
+	// item twice. They cover announcements and reconnections. Each full node has them, so a flooder gets n times as much.
+	RedundantBytesPerSecond = 4 << 10
+	RedundantBurstBytes     = 256 << 10
 	// excessCostFactor converts further redundant bytes into the cost of a machine.Charge, which allows 128 KiB/s.
 	excessCostFactor = 64
 	// MaxBacklogBytes bounds its unverified events that count as new, because they claim to continue a chain.
@@ -27,8 +27,8 @@ const (
 
 // The cost of input is its length, plus these amounts for work that does not depend on the length.
 const (
-	messageCost   = 128
-	handshakeCost = 64 << 10
+	messageCost = 128
+	helloCost   = 16 << 10
 	// droppedEventFactor multiplies the length of an event that was verified and never admitted.
 	droppedEventFactor = 8
 )

@@ -59,8 +59,8 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 func getFixedCost(batch *Batch) int {
 	cost := messageCost + 8*len(batch.Subscriptions)
 	cost += itemOverheadBytes * (len(batch.Keys) + len(batch.FetchRequests) + len(batch.FetchReplies))
-	if batch.Handshake != Batch_HANDSHAKE_NONE {
-		cost += handshakeCost
+	if batch.Handshake == Batch_HANDSHAKE_HELLO {
+		cost += helloCost
 	}
 	return cost
 }

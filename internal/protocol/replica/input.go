@@ -22,8 +22,8 @@ type Input struct {
 	verified *catchup.Input
 }
 
-// signerInputCost allows a peer 32 inputs a second whose signatures the replica itself checks.
-const signerInputCost = resource.MaxCostPerSecond / 32
+// ExpensiveInputCost allows a peer 32 inputs a second for which the event loop checks a signature or walks the DAG.
+const ExpensiveInputCost = resource.MaxCostPerSecond / 32
 
 // minMessageCost stands for the work on a message that does not depend on its length.
 const minMessageCost = 256
@@ -34,7 +34,7 @@ func GetBaseCost(channel machine.Channel, byteCount int) int {
 	case machine.ChannelNode, machine.ChannelSync:
 		return max(byteCount, catchup.SignatureCost)
 	case machine.ChannelSigner:
-		return max(byteCount, signerInputCost)
+		return max(byteCount, ExpensiveInputCost)
 	}
 	return max(byteCount, minMessageCost)
 }
@@ -119,6 +119,9 @@ func (r *Replica) routeMessage(input Input) error {
 func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
 	r.recordInput(now)
 	r.followChain()
+	if r.roster.mesh != nil {
+		r.roster.offenders.AddCall(now, input.Peer)
+	}
 	if input.Channel == machine.ChannelSigner {
 		return r.signer.ServeCall(now, input.Peer, input.data)
 	}

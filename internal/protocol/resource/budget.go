@@ -15,6 +15,8 @@ const (
 	MaxCostPerSecond = 8 << 20
 	// InvalidInputCost allows a peer one invalid input per second, also across reconnections.
 	InvalidInputCost = MaxCostPerSecond
+	// TimePerCost is the CPU time of one unit of cost.
+	TimePerCost = 4 * time.Nanosecond
 	// MaxDelay bounds a peer's debt, and with it the time for which past input delays its next one.
 	MaxDelay = 16 * time.Second
 	// maxSharedDelay bounds the debt of the shared bucket.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -16,14 +17,21 @@ const (
 	maxFlooderCount = 6
 )
 
-// Offenders remembers the full nodes whose gossip was invalid or a flood, and suspends them at once, and then for as long
+// QueryLimit bounds the calls that one state machine of a correct node makes to one peer.
+var QueryLimit = Limit{Rate: 4, Burst: 8}
+
+// callLimit covers the QueryLimit of catch-up and of the signer, and 16 calls that the transport has held back.
+var callLimit = Limit{Rate: 2 * QueryLimit.Rate, Burst: 2*QueryLimit.Burst + 16}
+
+// Offenders remembers the full nodes whose gossip was invalid or whose gossip or calls were a flood, and suspends them at once, and then for as long
 // as a ban would last. This is local policy. See journal/flooders.md.
 type Offenders struct {
 	config *genesis.Config
 	base   []genesis.Participant
-	// costs holds what each peer's redundant gossip has cost in the open round, and invalid the senders of invalid gossip.
+	// costs holds what each peer's redundant gossip has cost in the open round, and invalid the senders of invalid gossip or of too many calls.
 	costs       map[genesis.Participant]int
 	invalid     map[genesis.Participant]bool
+	calls       []Bucket // by creator
 	suspensions certificate.Bans
 	// releaseRound is the round of the last Release.
 	releaseRound uint64
@@ -31,12 +39,22 @@ type Offenders struct {
 
 // NewOffenders returns an empty record for the rounds of config. base holds the base neighbours for gossip.
 func NewOffenders(config *genesis.Config, base []genesis.Participant) *Offenders {
-	return &Offenders{config: config, base: base, costs: map[genesis.Participant]int{}, invalid: map[genesis.Participant]bool{}, suspensions: certificate.Bans{}}
+	return &Offenders{
+		config: config, base: base, costs: map[genesis.Participant]int{}, invalid: map[genesis.Participant]bool{},
+		calls: make([]Bucket, len(config.FullNodes)), suspensions: certificate.Bans{},
+	}
 }
 
 // AddCost takes a machine.Charge for the redundant gossip of peer.
 func (o *Offenders) AddCost(peer genesis.Participant, cost int) {
 	o.costs[peer] = min(o.costs[peer]+cost, MinFloodCost)
+}
+
+// AddCall takes a call of peer to a state machine. A full node that exceeds callLimit is an offender.
+func (o *Offenders) AddCall(now time.Duration, peer genesis.Participant) {
+	if creator, isFull := o.config.CreatorIndex(peer); isFull && !o.calls[creator].Take(now, callLimit, 1) {
+		o.MarkInvalid(peer)
+	}
 }
 
 // MarkInvalid says that peer has sent invalid gossip.

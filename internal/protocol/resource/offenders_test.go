@@ -3,6 +3,7 @@ package resource
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -85,4 +86,18 @@ func TestReleasedPeerIsSuspendedOnlyIfItOffendsAgain(t *testing.T) {
 	requireSuspended(3, 0, 1, 2)
 	requireSuspended(6, 2)
 	requireSuspended(7)
+}
+
+func TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines(t *testing.T) {
+	o := newTestOffenders()
+	for now := time.Duration(0); now < 10*time.Second; now += time.Second / time.Duration(QueryLimit.Rate) {
+		for peer, callCount := range []int{2, 3} {
+			for range callCount {
+				o.AddCall(now, genesis.Participant(peer))
+			}
+		}
+	}
+	if actual := o.ListSuspended(1, true); !slices.Equal(actual, []genesis.Participant{1}) {
+		t.Errorf("%v are suspended, expected [1]", actual)
+	}
 }
