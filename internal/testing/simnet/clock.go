@@ -26,9 +26,12 @@ func (a *action) isBefore(other *action) bool {
 func (c *Clock) Now() time.Duration { return c.now }
 
 // Schedule calls run after delay, whatever the state of any host.
-func (c *Clock) Schedule(delay time.Duration, run func()) {
+func (c *Clock) Schedule(delay time.Duration, run func()) { c.scheduleAt(c.now+max(delay, 0), run) }
+
+// scheduleAt calls run at the time at. If that has passed, it calls it first at the current time.
+func (c *Clock) scheduleAt(at time.Duration, run func()) {
 	c.actionCount++
-	added := action{at: c.now + max(delay, 0), sequence: c.actionCount, run: run}
+	added := action{at: at, sequence: c.actionCount, run: run}
 	index := len(c.heap)
 	c.heap = append(c.heap, added)
 	for index > 0 {
@@ -63,7 +66,7 @@ func (c *Clock) Step() bool {
 	}
 	c.heap[index] = moved
 	c.heap[count], c.heap = action{}, c.heap[:count]
-	c.now = next.at
+	c.now = max(c.now, next.at)
 	next.run()
 	return true
 }

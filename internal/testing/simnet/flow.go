@@ -3,6 +3,7 @@ package simnet
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -57,7 +58,7 @@ func (f *flow) propagate(departure time.Duration, arrival func()) {
 		departure += n.DrawExtraDelay()
 	}
 	f.lastArrival = max(f.lastArrival, departure+f.latency)
-	n.Schedule(f.lastArrival-n.now, func() {
+	f.from.scheduleOn(f.to, f.lastArrival, func() {
 		if !f.holdIfBlocked(arrival) {
 			arrival()
 		}
@@ -70,7 +71,7 @@ func (f *flow) holdIfBlocked(arrival func()) bool {
 		if !n.isBlocked(f.from, f.to) {
 			return false
 		}
-		n.heldFlows = append(n.heldFlows, f)
+		f.to.RunSerially(func() { n.heldFlows = append(n.heldFlows, f) })
 	}
 	f.held = append(f.held, arrival)
 	return true
@@ -85,10 +86,9 @@ func (f *flow) deliverIfOpen(deliver func()) {
 func (f *flow) sendControl(byteCount int, deliver func()) {
 	f.from.Traffic.WireBytesSent += uint64(byteCount)
 	f.propagate(f.delayControl(f.from.upload.reserveControl(byteCount), byteCount), func() {
-		n := f.from.network
 		f.to.Traffic.WireBytesReceived += uint64(byteCount)
-		if delay := f.to.download.reserveControl(byteCount) - controlTolerance - n.now; delay >= 0 {
-			n.Schedule(delay, func() { f.deliverIfOpen(deliver) })
+		if delay := f.to.download.reserveControl(byteCount) - controlTolerance - f.to.Now(); delay >= 0 {
+			f.to.schedule(delay, func() { f.deliverIfOpen(deliver) })
 		} else {
 			f.deliverIfOpen(deliver)
 		}
@@ -97,25 +97,30 @@ func (f *flow) sendControl(byteCount int, deliver func()) {
 
 // openBulkConnection starts the handshake of the link's bulk connection, unless it has started.
 func (e *endpoint) openBulkConnection() {
-	if e.bulk.readyAt.IsSet() {
+	if !e.bulk.readyAt.IsSet() {
+		config := e.host.config
+		e.bulk.startHandshake(config)
+		e.host.RunSerially(func() { e.remote.bulk.startHandshake(config) })
+	}
+}
+
+func (f *flow) startHandshake(config *genesis.Config) {
+	if f.readyAt.IsSet() {
 		return
 	}
-	n := e.host.network
-	for _, f := range [...]*flow{&e.bulk, &e.remote.bulk} {
-		f.windowBytes, f.segmentBytes = f.startBulkWindow(e.host.config), maxSegmentBytes
-		for _, bytesPerSecond := range [...]float64{f.from.upload.bytesPerSecond, f.to.download.bytesPerSecond} {
-			if bytesPerSecond > 0 {
-				bandwidthDelayProduct := int(bytesPerSecond * max(2*f.latency, 10*time.Millisecond).Seconds())
-				f.windowBytes = min(f.windowBytes, max(2*bandwidthDelayProduct, minWindowBytes))
-				f.segmentBytes = min(f.segmentBytes, max(int(bytesPerSecond*segmentDuration.Seconds()), minSegmentBytes))
-			}
+	f.windowBytes, f.segmentBytes = f.startBulkWindow(config), maxSegmentBytes
+	for _, bytesPerSecond := range [...]float64{f.from.upload.bytesPerSecond, f.to.download.bytesPerSecond} {
+		if bytesPerSecond > 0 {
+			bandwidthDelayProduct := int(bytesPerSecond * max(2*f.latency, 10*time.Millisecond).Seconds())
+			f.windowBytes = min(f.windowBytes, max(2*bandwidthDelayProduct, minWindowBytes))
+			f.segmentBytes = min(f.segmentBytes, max(int(bytesPerSecond*segmentDuration.Seconds()), minSegmentBytes))
 		}
-		f.segmentBytes = min(f.segmentBytes, f.windowBytes/8)
-		f.uploads.forward, f.downloads.forward = f.propagateSegment, f.receiveSegment
-		handshake := (handshakeLatencies + 1) * f.latency
-		f.readyAt = machine.At(n.now + handshake)
-		n.Schedule(handshake, f.transmit)
 	}
+	f.segmentBytes = min(f.segmentBytes, f.windowBytes/8)
+	f.uploads.forward, f.downloads.forward = f.propagateSegment, f.receiveSegment
+	handshake := (handshakeLatencies + 1) * f.latency
+	f.readyAt = machine.At(f.from.Now() + handshake)
+	f.from.schedule(handshake, f.transmit)
 }
 
 func (f *flow) sendBulk(message bulkMessage) {
@@ -126,11 +131,11 @@ func (f *flow) sendBulk(message bulkMessage) {
 
 // transmit moves messages into the send queue, and segments into the window, while there is room.
 func (f *flow) transmit() {
-	isReady := f.readyAt.IsDue(f.from.network.now)
+	isReady := f.readyAt.IsDue(f.from.Now())
 	for f.sender.isOpen() {
 		switch {
 		case isReady && f.queued.getLength() > 0 && f.inFlightBytes < min(f.congestionWindow, f.windowBytes):
-			f.restartIfIdle(f.from.network.now)
+			f.restartIfIdle(f.from.Now())
 			next := f.queued.pop()
 			f.queuedBytes -= next.byteCount
 			f.inFlightBytes += next.byteCount
@@ -158,13 +163,13 @@ func (f *flow) acceptMessage(message bulkMessage) {
 
 func (f *flow) propagateSegment(sent segment) {
 	f.from.Traffic.WireBytesSent += uint64(sent.byteCount)
-	f.propagate(f.from.network.now, func() { f.to.download.enqueue(&f.downloads, sent) })
+	f.propagate(f.from.Now(), func() { f.to.download.enqueue(&f.downloads, sent) })
 }
 
 func (f *flow) receiveSegment(received segment) {
 	byteCount := received.byteCount
 	f.to.Traffic.WireBytesReceived += uint64(byteCount)
-	f.from.network.Schedule(f.latency, func() {
+	f.to.scheduleOn(f.from, f.to.Now()+f.latency, func() {
 		f.inFlightBytes -= byteCount
 		f.congestionWindow = min(f.congestionWindow+byteCount, f.windowBytes)
 		f.transmit()

@@ -69,7 +69,7 @@ func (h *Host) runLoop() {
 			return
 		}
 		if h.isBusy = h.chargedTime > 0; h.isBusy {
-			h.network.Schedule(machine.Take(&h.chargedTime), func() {
+			h.schedule(machine.Take(&h.chargedTime), func() {
 				if h.epoch == epoch {
 					h.isBusy = false
 					h.runLoop()

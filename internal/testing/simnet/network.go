@@ -1,10 +1,10 @@
-// Package simnet is a deterministic, single-threaded model of hosts and of package transport between them, cheap
+// Package simnet is a deterministic model of hosts and of package transport between them, cheap
 // enough for 1,000 full nodes at true size: a packet has a size, and needs no bytes.
 //
 // Like the emulator of package link, it models each host's upload and download rate, shared fairly among bulk
 // connections and with priority for control messages, a window per connection, propagation delay and handshakes.
 // Like package transport, it has purposes, neighbour limits, redials and stall timeouts. tcp.go adds slow start and
-// packet loss.
+// packet loss, and shards.go lets a large network use several cores.
 package simnet
 
 import (
@@ -29,6 +29,7 @@ type Network struct {
 	listeners map[genesis.Participant]*Host
 	cuts      []*cut
 	heldFlows []*flow
+	sharding
 }
 
 // New returns a network without hosts.

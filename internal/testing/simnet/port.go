@@ -5,7 +5,7 @@ import "time"
 // port is one direction of an access link. It serves the bulk connections one segment each in turn. Control bytes
 // queue only behind each other, and delay the bulk segments, so the rate holds in total.
 type port struct {
-	clock          *Clock
+	host           *Host
 	bytesPerSecond float64
 	controlFreeAt  time.Duration
 	// controlDebt is the time that control bytes took from the segment in service.
@@ -35,8 +35,8 @@ func getTransferTime(byteCount int, bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
 }
 
-func (p *port) initialize(clock *Clock, megabitsPerSecond float64) {
-	p.clock, p.bytesPerSecond = clock, megabitsPerSecond*1e6/8
+func (p *port) initialize(host *Host, megabitsPerSecond float64) {
+	p.host, p.bytesPerSecond = host, megabitsPerSecond*1e6/8
 	p.finishService = func() {
 		queue := p.backlog.pop()
 		served := queue.segments.pop()
@@ -59,13 +59,13 @@ func (p *port) enqueue(queue *segmentQueue, added segment) {
 		return
 	}
 	if p.backlog.push(queue); p.backlog.getLength() == 1 {
-		p.controlDebt = max(p.controlFreeAt-p.clock.now, 0)
+		p.controlDebt = max(p.controlFreeAt-p.host.Now(), 0)
 		p.startService()
 	}
 }
 
 func (p *port) startService() {
-	p.clock.Schedule(getTransferTime(p.backlog.peek().segments.peek().byteCount, p.bytesPerSecond)+p.controlDebt, p.finishService)
+	p.host.schedule(getTransferTime(p.backlog.peek().segments.peek().byteCount, p.bytesPerSecond)+p.controlDebt, p.finishService)
 	p.controlDebt = 0
 }
 
@@ -73,7 +73,7 @@ func (p *port) startService() {
 func (p *port) reserveControl(byteCount int) time.Duration {
 	duration := getTransferTime(byteCount, p.bytesPerSecond)
 	p.controlDebt += duration
-	p.controlFreeAt = max(p.controlFreeAt, p.clock.now) + duration
+	p.controlFreeAt = max(p.controlFreeAt, p.host.Now()) + duration
 	return p.controlFreeAt
 }
 

@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 // maxUnreadBytes stands for the socket buffers of a control connection and the receiver's queue for that peer.
 const maxUnreadBytes = 3 << 20
+
+// minReportedBytes keeps most messages of a network with shards from needing a serial step.
+const minReportedBytes = 64 << 10
 
 // maxPortBacklog is the control traffic at an upload port beyond which its connections take turns.
 const maxPortBacklog = 500 * time.Millisecond
@@ -22,6 +26,8 @@ type controlQueue struct {
 	isWaitingForPort         bool
 	// received holds the messages that have arrived and wait for the sender's budget. The first is being read.
 	received fifo[controlMessage]
+	// unreportedBytes have been read, and are still part of unreadBytes.
+	unreportedBytes int
 	// frames enforces the transport's limit on the message rate.
 	frames resource.Bucket
 }
@@ -50,9 +56,9 @@ func (e *endpoint) transmitMessages() {
 				e.readMessages()
 			}
 		})
-		if backlog := e.host.upload.controlFreeAt - e.host.network.now; backlog > maxPortBacklog {
+		if backlog := e.host.upload.controlFreeAt - e.host.Now(); backlog > maxPortBacklog {
 			e.isWaitingForPort = true
-			e.host.network.Schedule(backlog, func() {
+			e.host.schedule(backlog, func() {
 				e.isWaitingForPort = false
 				e.transmitMessages()
 			})
@@ -62,15 +68,15 @@ func (e *endpoint) transmitMessages() {
 
 // readMessages is the remote host's reader of this connection.
 func (e *endpoint) readMessages() {
-	receiver, network := e.remote.host, e.host.network
+	receiver := e.remote.host
 	for e.received.getLength() > 0 {
-		delay := e.frames.Charge(network.now, resource.Limit{Rate: transport.MaxMessagesPerSecond, Burst: transport.MaxMessagesPerSecond}, 1)
+		delay := e.frames.Charge(receiver.Now(), resource.Limit{Rate: transport.MaxMessagesPerSecond, Burst: transport.MaxMessagesPerSecond}, 1)
 		if receiver.GetInputCost != nil {
 			message := e.received.peek()
-			delay = max(delay, receiver.Budgets.Charge(network.now, e.host.Participant, receiver.GetInputCost(message.Channel, len(message.Data))))
+			delay = max(delay, receiver.Budgets.Charge(receiver.Now(), e.host.Participant, receiver.GetInputCost(message.Channel, len(message.Data))))
 		}
 		if delay > 0 {
-			network.Schedule(delay, func() {
+			receiver.schedule(delay, func() {
 				if e.postMessage() {
 					e.readMessages()
 				}
@@ -88,12 +94,24 @@ func (e *endpoint) postMessage() bool {
 	if e.remote.isOpen() {
 		message, receiver := e.received.pop(), e.remote.host
 		receiver.receive(e.host.Participant, message.Channel, message.byteCount, func() {
-			e.unreadBytes -= message.byteCount
-			e.transmitMessages()
+			e.reportRead(message.byteCount)
 			receiver.process.HandlePacket(e.host.Participant, message.Packet)
 		})
 	}
 	return e.remote.isOpen()
+}
+
+// reportRead makes room for byteCount further bytes at the sender.
+func (e *endpoint) reportRead(byteCount int) {
+	receiver := e.remote.host
+	if e.unreportedBytes += byteCount; receiver.shard != nil && e.unreportedBytes < minReportedBytes {
+		return
+	}
+	readBytes := machine.Take(&e.unreportedBytes)
+	receiver.RunSerially(func() {
+		e.unreadBytes -= readBytes
+		e.transmitMessages()
+	})
 }
 
 // ThrottleCall runs serve once the caller's budget covers cost, or refuse if too many of its calls wait already.
@@ -103,7 +121,7 @@ func (h *Host) ThrottleCall(caller genesis.Participant, cost int, serve, refuse 
 		refuse()
 		return
 	}
-	delay := h.Budgets.ChargeCall(h.network.now, caller, cost)
+	delay := h.Budgets.ChargeCall(h.Now(), caller, cost)
 	if delay == 0 {
 		serve()
 		return

@@ -74,6 +74,20 @@ func (h *Host) SendBulk(id genesis.Participant, packet Packet, onAccepted func(e
 
 // Call is transport.Host.Call. handleResult runs exactly once.
 func (h *Host) Call(id genesis.Participant, request Packet, timeout time.Duration, handleResult func(Packet, error)) {
+	if h.findNeighbor(id) != nil {
+		h.startCall(id, request, timeout, handleResult)
+		return
+	}
+	// A call without a link reads the state of the other host.
+	epoch := h.epoch
+	h.RunSerially(func() {
+		if h.epoch == epoch {
+			h.startCall(id, request, timeout, handleResult)
+		}
+	})
+}
+
+func (h *Host) startCall(id genesis.Participant, request Packet, timeout time.Duration, handleResult func(Packet, error)) {
 	e, failureDelay := h.findCallEndpoint(id, request.Channel)
 	var finish func(Packet, error)
 	isFinished := false
@@ -83,7 +97,7 @@ func (h *Host) Call(id genesis.Participant, request Packet, timeout time.Duratio
 		}
 		if isFinished = true; e != nil {
 			e.bulk.calls = slices.DeleteFunc(e.bulk.calls, func(other *func(Packet, error)) bool { return other == &finish })
-			e.peer.callIdleAt = h.network.now + idleCallTimeout
+			e.peer.callIdleAt = h.Now() + idleCallTimeout
 		}
 		handleResult(response, err)
 	}

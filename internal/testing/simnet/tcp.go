@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -50,8 +51,8 @@ func (f *flow) getCubicWindow() int {
 }
 
 // drawRecoveryTime returns 0, or one to maxRoundTrips round trips if the path loses a packet of byteCount bytes.
-func (f *flow) drawRecoveryTime(byteCount int, maxRoundTrips float64) time.Duration {
-	lossRate, random := f.getLossRate(), f.from.network.random
+func (f *flow) drawRecoveryTime(random *rand.Rand, byteCount int, maxRoundTrips float64) time.Duration {
+	lossRate := f.getLossRate()
 	if lossRate == 0 || random.Float64() < math.Pow(1-lossRate, float64(1+byteCount/packetBytes)) {
 		return 0
 	}
@@ -96,19 +97,19 @@ func (f *flow) delayControl(departure time.Duration, byteCount int) time.Duratio
 	}
 	departure = max(departure, f.burstStart)
 	f.idleAt = max(f.idleAt, departure+roundTrip+minIdleTime)
-	return departure + f.drawRecoveryTime(byteCount, 3)
+	return departure + f.drawRecoveryTime(f.from.random, byteCount, 3)
 }
 
 // deliverInOrder runs deliver, which may be nil, once a bulk segment and all before it are complete.
 func (f *flow) deliverInOrder(byteCount int, deliver func()) {
-	n := f.from.network
-	if delay := f.drawRecoveryTime(byteCount, 2); delay > 0 {
-		f.recoveredAt = max(f.recoveredAt, n.now+delay)
+	now := f.to.Now()
+	if delay := f.drawRecoveryTime(f.to.random, byteCount, 2); delay > 0 {
+		f.recoveredAt = max(f.recoveredAt, now+delay)
 	}
 	switch {
 	case deliver == nil:
-	case f.recoveredAt >= n.now:
-		n.Schedule(f.recoveredAt-n.now, func() { f.deliverIfOpen(deliver) })
+	case f.recoveredAt >= now:
+		f.to.schedule(f.recoveredAt-now, func() { f.deliverIfOpen(deliver) })
 	default:
 		f.deliverIfOpen(deliver)
 	}

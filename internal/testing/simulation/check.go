@@ -171,11 +171,11 @@ func (s *simulation) checkTable(n *node, record *roundRecord, table certificate.
 		id, kind := genesis.Participant(lab), s.Labs[lab]
 		isHonest := kind == Honest && s.nodes[lab].isCorrect() && record.config.Weight(id) > 0
 		// A power loss can leave a header durable before its node reports it, so record.payloads may lack it.
-		accepted := s.payloads[update.ID{Participant: id, PayloadHash: value.PayloadHash}]
+		accepted := s.findPayload(update.ID{Participant: id, PayloadHash: value.PayloadHash})
 		switch isAccepted := value.Kind == certificate.Accept; {
 		case (value.Kind == certificate.Banned) != (record.bans.IsBanned(id, record.number) && record.config.IsActive(id)):
 			s.fail("lab %d is %v in round %d, with ban %+v", lab, value.Kind, record.number, record.bans[id])
-		case isAccepted && (accepted == nil || accepted.round != record.number || accepted.honestStripes != allStripes):
+		case isAccepted && (accepted == nil || accepted.round != record.number || accepted.honestStripes.Load() != uint64(allStripes)):
 			s.fail("validity: lab %d is accepted in round %d without an honest holder of every stripe", lab, record.number)
 		case isAccepted && (kind == Late || kind == AtCut):
 			s.fail("validity: the late update of lab %d is accepted in round %d", lab, record.number)
@@ -244,7 +244,7 @@ func (s *simulation) checkProgress() bool {
 		delay := s.Now() - s.getFinalityStart(record)
 		for _, n := range s.nodes {
 			// Peers may disconnect a removed lab before it has the certificates.
-			isRemoved := record.decision != nil && !s.advanceContext(record.context, *record.decision).Config.IsActive(n.id)
+			isRemoved := record.decision != nil && !n.advanceContext(record.context, *record.decision).Config.IsActive(n.id)
 			if n.isByzantine || n.isStopped || isRemoved || !record.config.IsActive(n.id) ||
 				(n.process != nil && n.finalizedRound >= record.number) {
 				continue

@@ -8,3 +8,6 @@ const ballastBytes = 192 << 20
 
 // allocateBallast keeps its result for the life of the process.
 var allocateBallast = sync.OnceValue(func() []byte { return make([]byte, ballastBytes) })
+
+// The heap of a scenario grows with its labs, and with the pairs of a lab and a full node.
+const heapBytesPerLab, heapBytesPerPair = 4 << 20, 24 << 10

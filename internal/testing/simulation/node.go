@@ -26,6 +26,7 @@ const maxDueTicks = 10_000
 // node is a host with a key and a disk. It does for a replica what package node does, without bytes.
 type node struct {
 	*world
+	*shard
 	id      genesis.Participant
 	key     *signing.PrivateKey
 	host    *simnet.Host
@@ -61,7 +62,7 @@ type process struct {
 func (w *world) newNode(key *signing.PrivateKey, options simnet.HostOptions) *node {
 	options.CoreCount, options.DiskBytesPerSecond = coreCount, diskBytesPerSecond
 	options.FsyncDelay += fsyncDelay
-	n := &node{world: w, id: options.Participant, key: key, host: w.AddHost(options), disk: newDisk()}
+	n := &node{world: w, shard: w.shards[int(options.Participant)%len(w.shards)], id: options.Participant, key: key, host: w.AddHost(options), disk: newDisk()}
 	n.host.GetInputCost = replica.GetBaseCost
 	if err := signerfiles.WriteRecord(n.disk.files, signer.Record{NetworkID: w.genesis.NetworkID, Mode: signer.ModeFirstStart}); err != nil {
 		w.fail("node %d cannot initialize its disk: %v", n.id, err)
@@ -242,7 +243,7 @@ func (n *node) execute(ready *replica.Ready) {
 		if event.Kind == replica.EventModel {
 			n.finalizedRound = event.Round
 		}
-		n.handleEvent(n, event)
+		n.host.RunSerially(func() { n.handleEvent(n, event) })
 	}
 }
 

@@ -65,7 +65,9 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 	}
 	n.publish(round, r.chooseQuality(n, round), func(err error) {
 		if errors.Is(err, replica.ErrLate) {
-			r.addEntry(history.Entry{Kind: history.KindRefusal, Node: int(n.id), Round: round, Error: api.CodeLate})
+			n.host.RunSerially(func() {
+				r.addEntry(history.Entry{Kind: history.KindRefusal, Node: int(n.id), Round: round, Error: api.CodeLate})
+			})
 		}
 	})
 }
@@ -109,10 +111,10 @@ func (r *scenarioRun) publishWithoutNode(n *node, round uint64) {
 	n.attacks.FindVariant = variants.FindVariant
 	for _, peers := range groups {
 		header := n.signWithoutNode(round, false)
-		own := r.payloads[getPayloadID(header)]
+		own := r.findPayload(getPayloadID(header))
 		own.quality = r.chooseQuality(n, round)
 		n.chunks.storeOwn(own.ID, func() {
-			r.recordEvent(n, replica.Event{Kind: replica.EventPublish, Round: round, Header: &header})
+			n.host.RunSerially(func() { r.recordEvent(n, replica.Event{Kind: replica.EventPublish, Round: round, Header: &header}) })
 			variants.Release(n, header, own.Key, peers)
 		})
 	}
