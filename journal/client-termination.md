@@ -30,4 +30,7 @@ An exception was injected at each of 844 lines of a step, as a handler with `sys
 - **Inside the checksum after a step,** the step looked like an overwrite, and the round was lost with a `ModelMismatchError`. A step now lasts until that checksum is stored.
 - **A signal to the process group kills a DataLoader's workers,** and PyTorch raises that in the main thread some milliseconds later, which is inside the termination. It now starts again.
 - **Lightning always has a handler,** so a 20 s `evaluate` delayed the exit by 20 s. The interrupt after 3 s is appended to that handler, unless the program has one.
+- **A main thread in native code runs no Python handler,** so the handler that stood in for the default action made a hung collective operation deaf to SIGTERM. A watchdog thread
+  now reads the descriptor, publishes, and calls `os._exit`. It first stops the main thread in a SIGURG handler, in case that returns meanwhile. Repeating SIGTERM would run the program's handler twice.
+- **Raising in a program that has its own handler** could destroy the checkpoint that it is writing. So that is done only inside `evaluate`, and a main thread that answers SIGURG is otherwise left alone.
 - **Inside a load** the exception still costs the overlapped steps: the rebase is in place and cannot be repeated, and only replacing the program's handler could defer it.

@@ -1,5 +1,6 @@
 """RoundDataset gives the labs disjoint data in every round, whatever the roster was before."""
 
+import contextlib
 import itertools
 import multiprocessing
 import os
@@ -17,6 +18,8 @@ from ranks import start_ranks
 from regression import INITIAL, Job, compute_loss
 from support import StartNetwork, run_labs
 from test_frameworks import RegressionModule
+from torch.distributed import fsdp
+from torch.distributed.tensor import parallel
 from torch.utils.data import DataLoader
 
 import jinhollow
@@ -24,7 +27,7 @@ import jinhollow.huggingface
 import jinhollow.lightning
 from jinhollow import RoundDataset
 from jinhollow.dataset import permute_index
-from jinhollow.shard import Roster, read_roster
+from jinhollow.shard import Roster, read_roster, take_selected_shard
 
 
 def list_share(round_number: int, roster: Roster, item_count: int, round_size: int, **options: int) -> list[int]:
@@ -107,6 +110,15 @@ def draw_batches_in_pipeline() -> list[int]:
     jinhollow.Lab(stage, optimizer, dataset=shared).abort()
     with mock.patch("jinhollow.dataset.get_worker_info"), pytest.raises(ValueError, match="sampler="):
         next(iter(shared))
+    mesh = torch.distributed.init_device_mesh("cpu", (1, 2), mesh_dim_names=("data", "tensor"))
+    for is_fully_sharded in (False, True):
+        model = parallel.parallelize_module(Job().model, mesh["tensor"], {"0": parallel.ColwiseParallel()})
+        model = fsdp.fully_shard(model, mesh=mesh["data"]) if is_fully_sharded else model
+        with pytest.raises(ValueError, match="pass the data-parallel rank"):
+            jinhollow.Lab(model, torch.optim.SGD(model.parameters()), dataset=RoundDataset(range(100))).abort()
+    for data_mesh in (mesh, mesh["tensor"]):
+        model = fsdp.fully_shard(Job().model, mesh=data_mesh)
+        jinhollow.Lab(model, torch.optim.SGD(model.parameters()), dataset=RoundDataset(range(100))).abort()
     return next(iter(DataLoader(range(100), 8, sampler=shared))).tolist()
 
 
@@ -132,6 +144,7 @@ def test_shards_partition_data_among_members_that_train() -> None:
     members = [{}, {"removed": True}, {"weight": 0}, {"weight": 8}, {}]
     shards = [read_roster(members, participant).compute_shard() for participant in (0, 3, 4)]
     assert [shard.select_items(list(range(7))) for shard in shards] == [[0, 3, 6], [1, 4], [2, 5]]
+    assert (take_selected_shard(), take_selected_shard()) == (shards[-1], None)
 
 
 def test_labs_stay_disjoint_through_removal_and_restart(start_network: StartNetwork) -> None:
@@ -159,6 +172,33 @@ def test_labs_stay_disjoint_through_removal_and_restart(start_network: StartNetw
     assert len(labs[1]) < len(labs[0])
     for round_number in labs[0]:
         assert sorted(item for lab in labs for item in lab.get(round_number, ())) == list(range(20))
+
+
+def test_update_from_outdated_shard_is_not_published(start_network: StartNetwork) -> None:
+    nodes = start_network(INITIAL, lab_count=5, extra_scenario='[[change]]\nround = 1\nremove = "1"')
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        if index == 3:
+            jinhollow.get_shard(client).select_items([])
+        with (job := Job(index)).open_lab(client, steps_per_round=5) as lab:
+            while lab.shard.lab_count == 5:
+                if index == 4:
+                    lab.shard.select_items([])
+                job.run_steps(5)
+            if index == 3:
+                with pytest.raises(ValueError, match=r"select_items .* 3 of 5, .* 2 of 4"):
+                    job.run_steps(5)
+                assert lab.published_round < lab.round
+            if index >= 3:
+                lab.shard.select_items([])
+            job.run_steps(1 if index == 3 else 5)
+        assert lab.results[-1].accepted
+
+    def train_until_removed(client: jinhollow.Client, index: int) -> None:
+        with pytest.raises(jinhollow.LabRemovedError) if index == 1 else contextlib.nullcontext():
+            train_lab(client, index)
+
+    run_labs(nodes, train_until_removed)
 
 
 class RecordingModule(RegressionModule):

@@ -4,7 +4,6 @@ import ast
 import copy
 import json
 import re
-import shutil
 import subprocess
 from collections.abc import Callable
 from contextlib import nullcontext
@@ -289,7 +288,8 @@ def test_adapter_is_compared_as_it_was_loaded(
     open_lab(node, create_adapter(source=cache / "snapshots" / committed))
     with pytest.raises(jinhollow.ModelMismatchError, match=r"model\.safetensors has SHA-256"):
         open_lab(node, create_adapter(other))
-    shutil.rmtree(cache / "snapshots" / other)
+    open_lab(node, create_adapter())
+    (cache / "refs" / "main").write_text(other)
     open_lab(node, create_adapter())
     for changes, expected in [
         ({"alpha_pattern": {"q_proj": 64}}, "alpha_pattern"),

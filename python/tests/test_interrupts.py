@@ -20,6 +20,7 @@ import torch
 from torch import nn
 
 import jinhollow
+from jinhollow.termination import watcher
 
 pytestmark = pytest.mark.quick
 
@@ -94,6 +95,7 @@ def run_job(cause: str, interrupted_call: tuple[str, str] | None) -> tuple[list[
 def restore_handler(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     monkeypatch.setattr("jinhollow.synchronizer.POLL_SECONDS", 0.01)
     monkeypatch.setattr("jinhollow.waiter.POLL_SECONDS", 0.01)
+    watcher._remove_hooks()  # An earlier test may have left a Lab open.
     yield
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
 

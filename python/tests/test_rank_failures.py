@@ -186,23 +186,26 @@ def test_error_in_sharded_evaluation_on_one_rank_is_raised(
         assert wait_for_ranks()[1] == "MemoryError('injected')"
 
 
-def skip_overflowing_losses() -> bool:
+def skip_overflowing_losses(pass_counts: tuple[int, int]) -> bool:
     distributed.init_process_group("gloo")
     lab = (job := create_job()).open_lab(None)
     job.run_steps(1)
     with lab.edit_weights():
         job.model.module[4].weight.fill_(1e30)
     deadline = time.monotonic() + 10
-    while not (is_finite := bool(compute_loss(job.model).isfinite())):
-        distributed.all_reduce(is_late := torch.tensor(float(time.monotonic() > deadline)))
-        if is_late:
+    while True:
+        is_finite = bool(sum(compute_loss(job.model) for _ in range(pass_counts[distributed.get_rank()])).isfinite())
+        distributed.all_reduce(flags := torch.tensor([time.monotonic() > deadline, not is_finite]))
+        if flags[0] or not flags[1]:
             break
     lab.abort()
     return is_finite
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: DDP ranks that skip steps load no model")
-def test_replicas_that_skip_overflowing_losses_recover(start_network: StartNetwork, tmp_path: Path) -> None:
+@pytest.mark.parametrize("pass_counts", [(1, 1), (1, 3)])
+def test_replicas_that_skip_overflowing_losses_recover(
+    start_network: StartNetwork, tmp_path: Path, pass_counts: tuple[int, int]
+) -> None:
     nodes = start_network(INITIAL, round_seconds=2)
-    with start_ranks(nodes[0], tmp_path, 2, skip_overflowing_losses) as wait_for_ranks:
+    with start_ranks(nodes[0], tmp_path, 2, skip_overflowing_losses, pass_counts) as wait_for_ranks:
         assert wait_for_ranks() == [True, True]

@@ -35,7 +35,7 @@ from jinhollow.termination import EXIT_CODE, watcher
 MAX_SECONDS = 10
 
 SCRIPT = """
-import os, signal, sys, time
+import os, signal, sys, time, torch
 from regression import Job
 
 job, is_stopping = Job(), False
@@ -50,7 +50,7 @@ def handle_signal(*_):
     is_stopping = mode != "ignored_flag"
     if mode == "exit":
         sys.exit(0)
-if mode in ("exit", "flag", "ignored_flag"):
+if mode in ("exit", "flag", "ignored_flag", "blocked_with_flag"):
     signal.signal(signal.SIGTERM, handle_signal)
 lab = job.open_lab(None, steps_per_round=5 if mode.startswith("waiting") else None)
 if mode == "waiting_with_later_flag":
@@ -59,6 +59,8 @@ job.run_steps(4)
 print(os.getpid(), flush=True)
 if mode == "long_gap":
     time.sleep(1000)
+if mode.startswith("blocked"):  # Like a collective operation, this call releases the interpreter lock and never returns.
+    torch.futures.Future().wait()
 while not is_stopping and mode != "closing":
     job.run_steps(1)
     time.sleep(0.01)
@@ -68,6 +70,7 @@ lab.close()
 
 
 EXIT_CODES = dict.fromkeys(("default", "waiting", "closing", "long_gap", "ignored_flag"), EXIT_CODE)
+EXIT_CODES |= dict.fromkeys(("blocked", "blocked_with_flag"), EXIT_CODE)
 EXIT_CODES |= dict.fromkeys(("exit", "flag", "waiting_with_later_flag"), 0)
 
 
@@ -195,6 +198,30 @@ def test_lightning_stops_inside_long_evaluation(start_network: StartNetwork, tmp
         assert wait_for_ranks()[0] < MAX_SECONDS
 
 
+def set_flag_in_long_evaluation() -> tuple[float, bool]:
+    job, signal_times = Job(), []
+    signal.signal(signal.SIGTERM, lambda *_: signal_times.append(time.monotonic()))
+
+    def evaluate_model(_: nn.Module, round_number: int) -> None:
+        if round_number:
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(2 * MAX_SECONDS)
+
+    with job.open_lab(None, steps_per_round=5, overlap=True, evaluate=evaluate_model) as lab:
+        while not signal_times:
+            job.run_steps(1)
+    (signal_time,) = signal_times
+    return time.monotonic() - signal_time, lab.published_round == 2
+
+
+def test_handler_that_sets_flag_does_not_wait_for_evaluation(start_network: StartNetwork, tmp_path: Path) -> None:
+    nodes = start_network(INITIAL)
+    start_round(nodes[:3], 1)
+    with start_ranks(nodes[3], tmp_path, 1, set_flag_in_long_evaluation) as wait_for_ranks:
+        ((seconds, has_published),) = wait_for_ranks()
+    assert seconds < MAX_SECONDS and has_published and nodes[3].create_client().get_status().published
+
+
 def exit_in_different_steps() -> None:
     distributed.init_process_group("gloo")
     job = Job(distributed.get_rank())
@@ -218,7 +245,7 @@ def test_rank_zero_publishes_alone_if_handler_raises(start_network: StartNetwork
 @pytest.fixture
 def owner() -> Iterator[object]:
     watcher._remove_hooks()  # An earlier test may have left a Lab open.
-    yield (owner := object())
+    yield (owner := lambda: None)
     watcher.acknowledge_signal()
     watcher.remove_owner(owner)
     assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL and signal.set_wakeup_fd(-1) == -1

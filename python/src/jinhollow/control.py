@@ -4,6 +4,7 @@ import os
 import pickle
 import socket
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -66,7 +67,7 @@ class ControlGroup:
             _created_counts[ranks] += 1
             group_store = distributed.distributed_c10d._get_process_group_store(group)
             store = torch._C._distributed_c10d.PrefixStore(f"jinhollow/{_created_counts[ranks]}", group_store)
-            self._backend = _connect_gloo(group, store)
+            self._backend, self._store, self._meeting_count = _connect_gloo(group, store), store, 0
 
     def broadcast_integers(self, values: list[int], root_rank: int = 0) -> list[int]:
         """Return the `values` of `root_rank`, which have the same length on every rank."""
@@ -97,6 +98,22 @@ class ControlGroup:
     def find_maximum(self, value: int) -> int:
         """Return the largest `value` of any rank."""
         return self.find_maxima([value])[0]
+
+    def meet_ranks(self, timeout: float) -> bool:
+        """Wait until all ranks are inside this method, or for `timeout` seconds. Those that meet all get True.
+
+        Unlike a collective operation, it may be called by only some ranks, and any number of times.
+        """
+        while self.is_connected:
+            self._meeting_count += 1
+            key, deadline = f"meeting/{self._meeting_count}", time.monotonic() + timeout
+            if self._store.check([key]):  # It was cancelled without this rank.
+                continue
+            is_last = self._store.add(f"{key}/count", 1) == self.rank_count
+            while not is_last and not self._store.check([key]) and time.monotonic() < deadline:
+                time.sleep(timeout / 100)
+            return bool(self._store.compare_set(key, "", "met" if is_last else "cancelled") == b"met")
+        return True
 
     def call_on_leader(self, function: Callable[[], _Value]) -> _Value:
         """Call `function` on rank 0, and return its result or raise its exception on every rank.

@@ -61,11 +61,12 @@ class RoundDataset(IterableDataset[Any]):
         self._share: torch.Tensor | None = None
         self._given_rank_count, self._has_shared_batches = rank_count, False
 
-    def check_sharded_ranks(self, lab_rank_count: int, *, is_pipeline: bool) -> None:
+    def check_sharded_ranks(self, lab_rank_count: int, *, is_model_parallel: bool) -> None:
         """Record that the model is sharded over `lab_rank_count` ranks, of which several may need the same batch."""
-        if is_pipeline and not self._given_rank_count:
+        if is_model_parallel and not self._given_rank_count and self._ranks[1] != 1:
             raise ValueError(
-                "pipeline stages need equal batches; pass the data-parallel rank and rank_count to RoundDataset"
+                "the ranks of a pipeline or of a tensor-parallel group need equal batches; "
+                "pass the data-parallel rank and rank_count to RoundDataset"
             )
         self._has_shared_batches = (self._given_rank_count or lab_rank_count) < lab_rank_count
 

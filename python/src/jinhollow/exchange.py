@@ -27,6 +27,9 @@ from jinhollow.reporter import logger
 from jinhollow.tensors import Tensors, is_finite, supports_arithmetic
 from jinhollow.waiter import NodeWaiter
 
+# A replica that skips its steps waits this long for the others, which may be waiting for it in the loop's own collective.
+_MEETING_SECONDS = 1.0
+
 
 @dataclass(frozen=True)
 class Load:
@@ -209,12 +212,12 @@ class WeightExchange:
         return self.tensors.get_tensors(self.tensors.shared)
 
     def _is_stalled(self, trained: Tensors) -> bool:
-        is_nonfinite = not all(map(is_finite, trained.values()))
-        if self._control.is_connected and self._replicas.is_complete:
-            return is_nonfinite  # Replicas have equal weights, but may make different numbers of forward passes.
-        return bool(
-            self._control.find_maximum(is_nonfinite or time.monotonic() - self._step_time > self._stall_seconds)
+        is_stalled = time.monotonic() - self._step_time > self._stall_seconds or not all(
+            map(is_finite, trained.values())
         )
+        if self._replicas.is_complete:  # Replicas may make different numbers of forward passes.
+            return is_stalled and self._control.meet_ranks(_MEETING_SECONDS)
+        return bool(self._control.find_maximum(is_stalled))
 
     def _record_start(self) -> None:
         undo_rescaling(self._rescaling_modules)

@@ -28,15 +28,13 @@ from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options
 from jinhollow.scheduler import RoundScheduler, unwrap_scheduler
-from jinhollow.shard import Shard
-from jinhollow.termination import EXIT_CODE, INTERRUPT_SECONDS, watcher
+from jinhollow.shard import Shard, take_selected_shard
+from jinhollow.termination import EXIT_CODE, Interruption, watcher
 from jinhollow.waiter import wait_until_current
 from jinhollow.weightstate import Contents
 
 # A rank whose evaluation has failed waits this long for the others, which may be inside a collective operation of it.
 _EVALUATION_ERROR_SECONDS = 30.0
-# An interrupted sharded model cannot be published, so a step has until shortly before the usual SIGKILL, after 30 s.
-_SHARDED_INTERRUPT_SECONDS = 25.0
 # The time that a program's own handler has to stop the loop. That of transformers waits 3 s before its checkpoint.
 _HANDLER_SECONDS = 4.0
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
@@ -152,7 +150,7 @@ class Lab:
         """The last round for which a step took an update, or 0."""
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
-        self._has_loaded_certified_weights = False
+        self._selected_shard, self._has_loaded_certified_weights = take_selected_shard(), False
         self._evaluate, self._log_metrics, self._dataset = evaluate, log_metrics, dataset
         self._schedulers = list(map(unwrap_scheduler, scheduler if isinstance(scheduler, Sequence) else [scheduler]))
         self._loaded_round = self._logged_result_count = 0
@@ -166,14 +164,14 @@ class Lab:
         self._leader: Leader | None = None
         self._state, self._activity = _State.OPEN, _Activity.NONE
         self._exit_time = 0.0
-        watcher.add_owner(self, INTERRUPT_SECONDS if replicas.is_complete else _SHARDED_INTERRUPT_SECONDS)
+        watcher.add_owner(self._close_after_signal)
         try:
             waiter = wait_until_current(self._control, client)
             model_options = ModelOptions(local, ties or {}, master_weights, recipe, model_directory)
             self._exchange = WeightExchange(self._optimizers, replicas, waiter, self._invalidate_weights, model_options)
             if dataset is not None:
                 if not replicas.is_complete:
-                    dataset.check_sharded_ranks(self._control.rank_count, is_pipeline=replicas.is_pipeline)
+                    dataset.check_sharded_ranks(self._control.rank_count, is_model_parallel=replicas.is_model_parallel)
                 dataset.set_default_rank(self._control.rank, self._control.rank_count)
             if waiter and self._exchange.host:
                 options = Options(
@@ -262,7 +260,7 @@ class Lab:
             self._hooks.pop().remove()
         if self._leader:
             self._leader.synchronizer.stop()
-        watcher.remove_owner(self)
+        watcher.remove_owner(self._close_after_signal)
 
     def __enter__(self) -> Self:
         return self
@@ -332,7 +330,7 @@ class Lab:
         if self._state == _State.OPEN:
             self._run_actions()
             if self._state != _State.OPEN and watcher.has_default_action:
-                watcher.remove_owner(self)
+                watcher.remove_owner(self._close_after_signal)
                 raise SystemExit(EXIT_CODE)
         elif self._state == _State.TERMINATED and self._control.find_maximum(time.monotonic() >= self._exit_time):
             raise SystemExit(EXIT_CODE)
@@ -340,6 +338,7 @@ class Lab:
     def _run_actions(self) -> None:
         action = Action.WAIT
         while action != Action.CONTINUE:
+            watcher.record_progress()
             timings = self._timings.setdefault(self.round, Timings())
             start_time = time.monotonic()
             action = self._receive_action()
@@ -355,6 +354,7 @@ class Lab:
             self._state = _State.TERMINATED
             if self._leader:
                 self._leader.synchronizer.stop(timeout=1)
+            watcher.end_termination()
 
     def _receive_action(self) -> Action:
         if self._raise_deferred_error() and self._state == _State.OPEN:
@@ -393,10 +393,20 @@ class Lab:
             self._leader.weights.invalidate_weights(f"round {self.round}: {cause}")
 
     def _publish_update(self) -> None:
+        self._control.call_deferred(self._check_selected_shard)
         has_changed = self._exchange.take_snapshot(self._leader.base if self._leader else None)
         if self._call_leader(Leader.submit_snapshot, has_changed) and self._loss_count:
             self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
         self._loss_sum, self._loss_count = 0.0, 0
+
+    def _check_selected_shard(self) -> None:
+        self._selected_shard = selected = take_selected_shard() or self._selected_shard
+        if selected and selected != self.shard and self._state == _State.OPEN:
+            raise ValueError(
+                f"select_items chose shard {selected.lab_index} of {selected.lab_count}, but the roster has changed and "
+                f"this lab has shard {self.shard.lab_index} of {self.shard.lab_count}, so another lab may train the "
+                "same items; use RoundDataset, or call lab.shard.select_items again whenever lab.shard changes"
+            )
 
     def _load_model(self) -> None:
         is_new_round, error = self.round > self._loaded_round, None
@@ -408,7 +418,8 @@ class Lab:
                 error = self._evaluate_model(self._evaluate, load)
         self._call_leader(Leader.end_load)  # After a deferred error, the load counts as interrupted.
         self._log_results()
-        if error:
+        # A single rank can abandon its evaluation and return from the step. Several are now out of step.
+        if error and not (isinstance(error, Interruption) and self._control.rank_count == 1):
             raise error
 
     def _follow_round(self) -> None:
@@ -453,7 +464,7 @@ class Lab:
     @contextmanager
     def _share_evaluation_error(self) -> Iterator[None]:
         """Raise an exception of any rank's block on all, before any starts a collective operation of the training."""
-        self._activity = _Activity.EVALUATION
+        self._activity, watcher.is_evaluating = _Activity.EVALUATION, True
         try:
             yield
         except BaseException as error:
@@ -471,7 +482,7 @@ class Lab:
         else:
             self._control.raise_if_any_rank_failed(None)
         finally:
-            self._activity = _Activity.NONE
+            self._activity, watcher.is_evaluating = _Activity.NONE, False
 
     def _log_results(self) -> None:
         results = self._leader.schedule.view.results if self._leader else ()

@@ -8,6 +8,7 @@ from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options, Schedule
 from jinhollow.synchronizer import Synchronizer
 from jinhollow.tensors import Tensors, is_finite
+from jinhollow.termination import watcher
 from jinhollow.waiter import NodeWaiter
 from jinhollow.weightstate import Source, WeightState
 
@@ -67,7 +68,7 @@ class Leader:
         self.weights.forget_steps()
         self.begin_termination()
         while self.choose_action() == Action.WAIT:
-            pass
+            watcher.record_progress()
         self.synchronizer.stop(timeout=1)
 
     def submit_snapshot(self, has_changed: bool) -> bool:

@@ -17,8 +17,8 @@ from jinhollow.waiter import fetch_round
 def _adapt_signal_handler(trainer: Trainer) -> None:
     """Change Lightning's own part of its SIGTERM handler, which keeps calling the program's."""
     connector, handlers = trainer._signal_connector, getattr(signal.getsignal(signal.SIGTERM), "signal_handlers", [])
-    if all(getattr(handler, "__self__", None) is connector for handler in handlers):
-        handlers.append(watcher.interrupt_program)  # Lightning would wait for the end of the batch.
+    if handlers and all(getattr(handler, "__self__", None) is connector for handler in handlers):
+        watcher.framework_handler = signal.getsignal(signal.SIGTERM)  # Lightning would wait for the end of the batch.
     if trainer.world_size > 1:  # This part starts a collective operation wherever the signal arrives, and deadlocks.
         handlers[:] = [handler for handler in handlers if handler != connector._sigterm_notifier_fn]
 

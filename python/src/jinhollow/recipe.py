@@ -10,13 +10,14 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
+import safetensors
 import torch
 from torch import nn
 
 from jinhollow.errors import ApiError, ModelMismatchError
 from jinhollow.names import find_adapter_name
 from jinhollow.reporter import logger
-from jinhollow.tensors import list_references
+from jinhollow.tensors import get_local_shard, is_plain, list_references
 from jinhollow.waiter import NodeWaiter
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
@@ -132,10 +133,9 @@ def _list_mismatches(
         yield from _compare_padding_index(pretrained, expected_config)
     if adapter and "adapter_config" in commitment:
         yield from _compare_adapter(adapter, commitment["adapter_config"])
-    source, revision = pretrained.name_or_path, getattr(pretrained.config, "_commit_hash", None)
-    yield from _compare_files(base.get("files", {}), source, revision)
-    directory, revision = (model_directory, None) if model_directory else (source, revision)
-    if mismatches := list(_compare_files(commitment.get("files", {}), directory, revision)):
+    directory = _find_directory(pretrained)
+    yield from _compare_files(base.get("files", {}), directory)
+    if mismatches := list(_compare_files(commitment.get("files", {}), model_directory or directory)):
         # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
         yield from (*mismatches, "pass the directory with the run's tokenizer and code as model_directory")
 
@@ -207,29 +207,45 @@ def _normalize_value(value: Any) -> Any:
     return json.loads(json.dumps(value, default=str), parse_constant=str)
 
 
-def _compare_files(hashes: Mapping[str, str], source: str | os.PathLike[str], revision: str | None) -> Iterator[str]:
+def _compare_files(hashes: Mapping[str, str], directory: str | os.PathLike[str]) -> Iterator[str]:
     for name, expected_hash in hashes.items():
         if Path(name).anchor or ".." in Path(name).parts:
             yield f"the recipe names the file {name!r}, which is outside the model's directory"
-        elif not (paths := _find_files(source, name, revision)):
-            yield f"the recipe commits to the file {name!r}, which {os.fspath(source)!r} lacks"
+        elif not (directory and (path := Path(directory, name)).is_file()):
+            yield f"the recipe commits to the file {name!r}, which {os.fspath(directory)!r} lacks"
         else:
-            for path in paths:
-                with path.open("rb") as file:
-                    file_hash = hashlib.file_digest(file, "sha256").hexdigest()
-                if file_hash != expected_hash:
-                    advice = " (load the model from the directory of one cached revision)" if len(paths) > 1 else ""
-                    yield f"{path} has SHA-256 {file_hash}, expected {expected_hash}{advice}"
+            with path.open("rb") as file:
+                if (file_hash := hashlib.file_digest(file, "sha256").hexdigest()) != expected_hash:
+                    yield f"{path} has SHA-256 {file_hash}, expected {expected_hash}"
 
 
-def _find_files(source: str | os.PathLike[str], name: str, revision: str | None) -> list[Path]:
-    """Return the file `name` of a directory, or its different versions in the cached revisions of a Hub repository.
+def _find_directory(pretrained: Any) -> str | Path:
+    """Return the directory or the cached Hub revision from which a model was loaded.
 
-    Recent releases of Transformers do not record the revision that they have loaded, so it may be any of them.
+    Recent releases of Transformers do not record the revision. It is the one with most of the model's tensors, and
+    among equals the main branch.
     """
-    if source and Path(source).is_dir():
-        paths = [Path(source, name)]
-    else:
-        cache = Path(sys.modules["huggingface_hub"].constants.HF_HUB_CACHE, f"models--{source}".replace("/", "--"))
-        paths = [snapshot / name for snapshot in sorted(cache.glob(f"snapshots/{revision or '*'}"))]
-    return list({path.resolve(): path for path in paths if path.is_file()}.values())
+    source, revision = str(pretrained.name_or_path), getattr(pretrained.config, "_commit_hash", None)
+    cache = Path(sys.modules["huggingface_hub"].constants.HF_HUB_CACHE, f"models--{source}".replace("/", "--"))
+    snapshots = sorted(cache.glob(f"snapshots/{revision or '*'}"))
+    if Path(source).is_dir() or len(snapshots) < 2:
+        return source if Path(source).is_dir() or not snapshots else snapshots[0]
+    main_revisions, prefix = [path.read_text() for path in cache.glob("refs/main")], f"{pretrained.base_model_prefix}."
+    shards = {
+        _PEFT_WRAPPER.sub("", name).removeprefix(prefix): get_local_shard(reference.tensor)
+        for name, reference in list_references(pretrained)
+    }
+
+    def count_equal_tensors(path: Path) -> int:
+        with safetensors.safe_open(path, "pt") as file:
+            pairs = ((name, shards.get(name.removeprefix(prefix))) for name in file.offset_keys())
+            return sum(  # Rank 0 has the first rows of a sharded tensor.
+                torch.equal(torch.atleast_1d(file.get_tensor(name))[: len(shard)].to(shard), shard)
+                for name, shard in pairs
+                if shard is not None and is_plain(shard) and shard.dim()
+            )
+
+    return max(
+        snapshots,
+        key=lambda path: (sum(map(count_equal_tensors, path.glob("*.safetensors"))), path.name in main_revisions),
+    )

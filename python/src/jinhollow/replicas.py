@@ -5,7 +5,7 @@ Each rank touches only its own shards. They travel in blocks of rows, so a trans
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 
 import torch
 from torch import distributed, nn
@@ -22,6 +22,7 @@ from jinhollow.tensors import (
     locate_shard,
     remove_internal_overlap,
 )
+from jinhollow.termination import watcher
 
 _BLOCK_BYTES = 32 << 20
 _Value = TypeVar("_Value")
@@ -98,6 +99,16 @@ class Replicas:
         if not (self.control.is_connected or self.is_complete):
             raise ConnectionError("the lab's ranks are disconnected, and this one holds only a part of the model")
         return self._whole_group if self.control.is_connected else None
+
+    @property
+    def is_model_parallel(self) -> bool:
+        """Whether a tensor is divided by something other than FSDP2 or ZeRO, so that ranks may need equal batches."""
+        managed = {id(tensor) for module in self._sharded_modules for tensor in module.parameters()}
+        return self.is_pipeline or any(
+            id(tensor) not in managed
+            or [one.is_replicate() for one in tensor.placements] not in ([False], [True, False])
+            for tensor in cast(Any, filter(is_sharded, self.model.parameters()))
+        )
 
     def gather_objects(self, value: _Value) -> list[_Value]:
         """Return the `value` of each rank."""
@@ -179,6 +190,7 @@ class Replicas:
             location = locate_shard(tensors[key]) if key in tensors else None
             block_row_count = max(_BLOCK_BYTES // (math.prod(row_shape) * dtype.itemsize), 1)
             for start in range(0, row_count, block_row_count):
+                watcher.record_progress()
                 yield key, location, range(start, min(start + block_row_count, row_count))
 
     def _visit_block(

@@ -1,9 +1,11 @@
 """A lab's share of a data set that several labs have."""
 
+import threading
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar, cast
 
 _Items = TypeVar("_Items")
+_selection = threading.local()
 
 
 class Shard(NamedTuple):
@@ -19,6 +21,19 @@ class Shard(NamedTuple):
         return cast(_Items, cast(Any, items)[self.lab_index :: self.lab_count])
 
 
+class LabShard(Shard):
+    """A Shard that follows from a roster. A Lab of the same thread checks that its selection is still current."""
+
+    def select_items(self, items: _Items) -> _Items:
+        _selection.shard = self
+        return super().select_items(items)
+
+
+def take_selected_shard() -> Shard | None:
+    """Return the last LabShard whose items this thread has selected since the last call."""
+    return cast(Shard | None, vars(_selection).pop("shard", None))
+
+
 class Roster(NamedTuple):
     """The weight of each participant, which is 0 for a removed one, and this lab's index."""
 
@@ -27,7 +42,7 @@ class Roster(NamedTuple):
 
     def compute_shard(self) -> Shard:
         others = [index for index, weight in enumerate(self.weights) if weight and index != self.participant]
-        return Shard(sum(index < self.participant for index in others), len(others) + 1)
+        return LabShard(sum(index < self.participant for index in others), len(others) + 1)
 
     def compute_share(self, item_count: int) -> range:
         """Return this lab's part of range(item_count), if all labs divide that in proportion to their weights."""

@@ -1,39 +1,59 @@
-"""Observes SIGTERM without replacing a handler of the program.
+"""Observes SIGTERM without replacing a handler of the program, and bounds the time from there to the process's exit.
 
-The interpreter writes the number of each signal that has a Python handler to the wakeup socket. So a handler is
-installed only where the signal has its default action, and the program may install its own at any time.
+The interpreter writes the number of each signal that has a Python handler to the wakeup socket, also while the main
+thread is in native code. So a handler is installed only where the signal has its default action, and the program may
+install its own at any time. A watchdog thread reads the socket, and reaches the main thread with SIGURG.
 """
 
+import math
 import os
 import signal
 import socket
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 EXIT_CODE = 128 + signal.SIGTERM
-INTERRUPT_SECONDS = 3.0
-"""The time that a step has to notice the signal. The rest of 10 s is for the next round and the process's exit."""
+# The time that a step has to notice the signal. The rest of 10 s is for the next round and the process's exit.
+_INTERRUPT_SECONDS = 3.0
+# The watchdog takes over after this time without progress, and ends the process after as much again.
+_STALL_SECONDS = 4.0
+# A program with its own handler may save a checkpoint once its main thread returns, so it has longer.
+_HANDLER_STALL_SECONDS = 6.0
+_POLL_SECONDS = 0.1
+_SIGNALS = (signal.SIGTERM, signal.SIGURG) if os.name == "posix" else ()
+
+
+class Interruption(SystemExit):
+    """Raised in a main thread that has not noticed SIGTERM in time."""
 
 
 class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
     def __init__(self) -> None:
-        self._owners: dict[object, float] = {}  # the `interrupt_seconds` of each
+        self.framework_handler: object = None
+        """A handler that only a framework has installed, and that therefore counts as the default action."""
+        self.is_evaluating = False
+        """If set, the main thread is interrupted whatever handler the program has."""
         self._sockets: tuple[socket.socket, ...] = ()
         self._previous_descriptor = -1
-        self._has_signal = self._is_acknowledged = False
-        self._interrupt_time: float | None = None
+        self._remove_hooks()
 
     @property
     def has_default_action(self) -> bool:
         """Whether the program has no handler of its own, and so expects the signal to end the process."""
         return signal.getsignal(signal.SIGTERM) == self._handle_signal
 
-    def add_owner(self, owner: object, interrupt_seconds: float = INTERRUPT_SECONDS) -> None:
-        """The default action raises SystemExit unless the signal is acknowledged within `interrupt_seconds`."""
-        if threading.current_thread() is not threading.main_thread():
+    @property
+    def _may_interrupt(self) -> bool:
+        is_framework_handler = signal.getsignal(signal.SIGTERM) is self.framework_handler
+        return self.has_default_action or is_framework_handler or self.is_evaluating
+
+    def add_owner(self, close_owner: Callable[[], object]) -> None:
+        """If the main thread stalls after the signal, another thread calls `close_owner`, and the process ends."""
+        if threading.current_thread() is not threading.main_thread() or not _SIGNALS:
             return
         if not self._owners:
             self._remove_hooks()
@@ -41,15 +61,19 @@ class _Watcher:
             for end in self._sockets:
                 end.setblocking(False)
             self._previous_descriptor = signal.set_wakeup_fd(self._sockets[1].fileno(), warn_on_full_buffer=False)
-        if signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-            signal.signal(signal.SIGTERM, self._handle_signal)
-        self._owners[owner] = interrupt_seconds
+            threading.Thread(
+                target=self._run_watchdog, args=(self._sockets,), name="jinhollow-sigterm", daemon=True
+            ).start()
+        for number in _SIGNALS:
+            if signal.getsignal(number) == signal.SIG_DFL:
+                signal.signal(number, self._handle_signal)
+        self._owners.add(close_owner)
 
-    def remove_owner(self, owner: object) -> None:
-        if self._owners.pop(owner, None) is None or self._owners:
-            return
+    def remove_owner(self, close_owner: Callable[[], object]) -> None:
+        if self._owners != {close_owner}:
+            return self._owners.discard(close_owner)
         is_unhandled = self.poll_signal() and self.has_default_action and not self._is_acknowledged
-        self._has_signal = False
+        self._owners, self._signal_time = set(), math.inf
         if threading.current_thread() is threading.main_thread():
             self._remove_hooks()
         if is_unhandled:
@@ -57,45 +81,67 @@ class _Watcher:
 
     def poll_signal(self) -> bool:
         """Report whether SIGTERM has arrived."""
-        with suppress(OSError):
+        with self._socket_lock, suppress(OSError):
             if self._sockets:
-                numbers = self._sockets[0].recv(4096)
-                self._has_signal |= signal.SIGTERM in numbers
+                if signal.SIGTERM in (numbers := self._sockets[0].recv(4096)):
+                    self._signal_time = min(self._signal_time, time.monotonic())
                 if self._previous_descriptor >= 0:  # An event loop dispatches its handlers from these bytes.
                     os.write(self._previous_descriptor, numbers)
-        return self._has_signal
+        return self._signal_time < math.inf
 
     def acknowledge_signal(self) -> None:
+        """Promise to call record_progress regularly, until end_termination or remove_owner."""
         self._is_acknowledged = True
+        self.record_progress()
 
-    def _handle_signal(self, *_: object) -> None:
-        if not self.has_default_action:
-            return  # The program's handler has called the one that it replaced.
-        if not self._owners:  # The last owner was removed by another thread.
-            self._remove_hooks()
+    def record_progress(self) -> None:
+        self._progress_time = time.monotonic() if self._is_acknowledged else self._progress_time
+
+    def end_termination(self) -> None:
+        """Leave the rest to the program's or the framework's handler."""
+        self._progress_time = math.inf
+
+    def _handle_signal(self, number: int, _: object) -> None:
+        if not self._owners and number == signal.SIGTERM and self.has_default_action:
+            self._remove_hooks()  # The last owner was removed by another thread.
             signal.raise_signal(signal.SIGTERM)
-        self.interrupt_program()
+        with self._main_thread_lock:
+            if number == signal.SIGTERM or self._is_acknowledged or not self.poll_signal():
+                return
+            if not self._may_interrupt:
+                self.end_termination()
+            elif time.monotonic() >= self._signal_time + _INTERRUPT_SECONDS:
+                self.acknowledge_signal()
+                raise Interruption(EXIT_CODE)
 
-    def interrupt_program(self, *_: object) -> None:
-        """A signal handler that raises SystemExit unless an owner acknowledges the signal in time."""
-        if self._is_acknowledged or not self._owners:
-            return
-        self._has_signal = True
-        if self._interrupt_time is None:
-            self._interrupt_time = time.monotonic() + (seconds := max(self._owners.values()))
-            threading.Thread(target=self._repeat_signal, args=(seconds,), name="jinhollow-sigterm", daemon=True).start()
-        elif time.monotonic() >= self._interrupt_time:
-            self.acknowledge_signal()
-            raise SystemExit(EXIT_CODE)
+    def _run_watchdog(self, sockets: object) -> None:
+        main_thread, closer = threading.main_thread().ident or 0, None
+        while self._sockets is sockets:
+            time.sleep(_POLL_SECONDS)
+            if not self.poll_signal() or not self._owners:
+                continue
+            now, progress_time = time.monotonic(), self._progress_time
+            is_overdue = self._may_interrupt and now >= self._signal_time + _INTERRUPT_SECONDS
+            if not self._is_acknowledged and (is_overdue or (progress_time is None and not self._may_interrupt)):
+                signal.pthread_kill(main_thread, signal.SIGURG)
+            timeout = _STALL_SECONDS if self._may_interrupt or closer else _HANDLER_STALL_SECONDS
+            is_stalled = now >= (progress_time or self._signal_time) + timeout
+            if closer and (is_stalled or not closer.is_alive()):
+                os._exit(EXIT_CODE)
+            if is_stalled:
+                self._main_thread_lock.acquire()  # The main thread stops at its next Python instruction.
+                signal.pthread_kill(main_thread, signal.SIGURG)
+                self.acknowledge_signal()
+                (closer := threading.Thread(target=self._close_owners, daemon=True)).start()
 
-    def _repeat_signal(self, seconds: float) -> None:
-        time.sleep(seconds)
-        if self._has_signal and not self._is_acknowledged:
-            signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGTERM)
+    def _close_owners(self) -> None:
+        for close_owner in list(self._owners):
+            close_owner()
 
     def _remove_hooks(self) -> None:
-        if self.has_default_action:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        for number in _SIGNALS:
+            if signal.getsignal(number) == self._handle_signal:
+                signal.signal(number, signal.SIG_DFL)
         if self._sockets and (descriptor := signal.set_wakeup_fd(-1)) >= 0:
             with suppress(OSError, ValueError):  # The previous descriptor may have been closed.
                 signal.set_wakeup_fd(
@@ -103,11 +149,12 @@ class _Watcher:
                 )
         for end in self._sockets:
             end.close()
-        self._owners, self._sockets, self._interrupt_time = {}, (), None
-        self._has_signal = self._is_acknowledged = False
+        self._sockets, self._signal_time, self._is_acknowledged = (), math.inf, False
+        self._owners: set[Callable[[], object]] = set()
+        self._progress_time: float | None = None
+        self._socket_lock, self._main_thread_lock = threading.RLock(), threading.RLock()
 
 
 watcher = _Watcher()
-if hasattr(os, "register_at_fork"):
-    # A worker process must die of SIGTERM, and not report it as its parent's.
+if _SIGNALS:  # A worker process must die of SIGTERM, and not report it as its parent's.
     os.register_at_fork(after_in_child=watcher._remove_hooks)
