@@ -1,6 +1,7 @@
 """Moves values between a module and the host copies of the certified weights and of the snapshot."""
 
 import functools
+import math
 import os
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -111,6 +112,7 @@ class WeightExchange:
         self._has_diverged = False  # since the last load
         self._edit_depth = 0
         self._step_time, self._stall_seconds = time.monotonic(), network["round_period_seconds"] / 2
+        self._stall_time = math.inf  # of the first forward pass that counted as a skipped step
         optimizers.is_stalled = functools.partial(self._is_stalled, trained)
         self.host = HostWeights(self.binding, self.binding.allocate_snapshot()) if self._control.is_leader else None
 
@@ -129,7 +131,8 @@ class WeightExchange:
 
     def end_step(self, step_count: int | None) -> None:
         """Optimizers.register_hooks describes `step_count`."""
-        self._step_time = self._step_time if step_count == 0 else time.monotonic()
+        if step_count != 0:
+            self._step_time, self._stall_time = time.monotonic(), math.inf
         self._monitor.record_end()
         self._report_faults(must_wait=False, error=self._check_master_weights(is_last=step_count is not None))
 
@@ -216,8 +219,16 @@ class WeightExchange:
             map(is_finite, trained.values())
         )
         if self._replicas.is_complete:  # Replicas may make different numbers of forward passes.
-            return is_stalled and self._control.meet_ranks(_MEETING_SECONDS)
-        return bool(self._control.find_maximum(is_stalled))
+            is_stalled = is_stalled and self._control.meet_ranks(_MEETING_SECONDS)
+        if not (is_stalled if self._replicas.is_complete else self._control.find_maximum(is_stalled)):
+            return False
+        # Weights whose loss overflows are otherwise replaced only if their update is refused, or the model moves.
+        self._stall_time = min(self._stall_time, time.monotonic())
+        has_diverged = time.monotonic() - self._stall_time > 2 * self._stall_seconds
+        if self._control.find_maximum(has_diverged):
+            self._stall_time = math.inf
+            self._share_fault("the loop has skipped all steps for over a period")
+        return True
 
     def _record_start(self) -> None:
         undo_rescaling(self._rescaling_modules)
