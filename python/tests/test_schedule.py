@@ -368,6 +368,11 @@ def test_invalid_update_discards_overlapped_steps() -> None:
     assert loop.loads == [Source.BASE, Source.BASE] and loop.schedule.follows_refusal and not loop.weights.has_backup
 
 
+@pytest.mark.parametrize("outcome", [UploadState.QUEUED, UploadState.LATE])
+def test_only_snapshot_that_node_has_checked_is_backed_up(outcome: UploadState) -> None:
+    assert Loop(Node(outcome=outcome, moves=False)).run_rounds(1).weights.has_backup == (outcome == UploadState.QUEUED)
+
+
 def create_trained_state(*, has_snapshot: bool, later_step_count: int) -> WeightState:
     (weights := WeightState()).adopt_base("first", Ending.MISSED)
     weights.record_steps(10, 10)

@@ -137,7 +137,9 @@ class Schedule:
         if not self._has_next_round(view) or self.update != Update.SUBMITTED:
             return False
         assert view.round
-        return view.round.base_hash == self.round.base_hash and self._classify_ending(view) != Ending.DISCARDED
+        upload = view.find_upload(self.round.number)  # The node has not checked the values of a late one.
+        is_valid = upload and upload.state == UploadState.QUEUED and self._classify_ending(view) != Ending.DISCARDED
+        return bool(is_valid) and view.round.base_hash == self.round.base_hash
 
     def choose_action(self, now: float, view: NodeView) -> Action:
         if not self._has_next_round(view):

@@ -32,6 +32,9 @@ class Interruption(SystemExit):
 class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
+    _owners: set[Callable[[], object]]
+    _progress_time: float | None
+
     def __init__(self) -> None:
         self.framework_handler: object = None
         """A handler that only a framework has installed, and that therefore counts as the default action."""
@@ -150,8 +153,7 @@ class _Watcher:
         for end in self._sockets:
             end.close()
         self._sockets, self._signal_time, self._is_acknowledged = (), math.inf, False
-        self._owners: set[Callable[[], object]] = set()
-        self._progress_time: float | None = None
+        self._owners, self._progress_time = set(), None
         self._socket_lock, self._main_thread_lock = threading.RLock(), threading.RLock()
 
 
