@@ -36,7 +36,7 @@ type genesisCreateCommand struct {
 	Tie     map[string]string           `placeholder:"ALIAS=TARGET" help:"Declare a second name of a tensor, unless config.json or jinhollow.save_model has. Repeatable."`
 	Local   []string                    `sep:"none" placeholder:"NAME" help:"Declare a tensor that each lab keeps to itself, such as a pruning mask. Repeatable."`
 	Weight  map[genesis.Participant]int `placeholder:"PARTICIPANT=WEIGHT" help:"A lab's compute, in place of the weight in its entry. Repeatable."`
-	Set     map[string]string           `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s. Repeatable."`
+	Set     map[string]string           `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s or fragment_count=1. Repeatable."`
 	Output  string                      `short:"o" default:"genesis.toml" placeholder:"FILE" help:"File to create (default: ${default})."`
 	outputFlags
 }
@@ -55,11 +55,22 @@ func (c *genesisCreateCommand) Run() error {
 	if file.Members, err = c.loadMembers(); err != nil {
 		return err
 	}
-	file.Settings.OuterRate = chooseOuterRate(listWeights(file.Members))
-	if err := file.Settings.Override(parseSettingValues(c.Set)); err != nil {
+	overrides := parseSettingValues(c.Set)
+	if err := file.Settings.Override(overrides); err != nil {
 		return inputErrorf("--set: %w", err)
 	}
-	initial, err := c.loadInitialModel(model.NewImportOptions(file.Settings))
+	if err := file.Settings.Validate(); err != nil {
+		return inputError{err}
+	}
+	var settingsError error
+	options := model.ImportOptions{ProtocolVersion: file.Settings.ProtocolVersion, CountFragments: func(tensors []genesis.Tensor) (int, error) {
+		file.Settings, settingsError = chooseSettings(file.Members, tensors, overrides)
+		return file.Settings.GetFragmentCount(), settingsError
+	}}
+	initial, err := c.loadInitialModel(options)
+	if settingsError != nil {
+		return inputError{settingsError}
+	}
 	if err != nil {
 		return err
 	}
@@ -200,6 +211,8 @@ func printGenesis(output outputFlags, config *genesis.Config) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "network id:   %s\nname:         %q\nround period: %s\nmodel:        %d parameters in %d tensors, hash %s\n",
 		config.NetworkID, config.Name, config.Settings.RoundPeriod, config.Model.ParameterCount(), len(config.Model.Tensors), config.Model.InitialHash)
+	fmt.Fprintf(&text, "fragments:    %d, with %d bits per parameter in an update and %d in an aggregate\n",
+		config.Settings.GetFragmentCount(), config.Settings.UpdateBits, config.Settings.GetResultBits())
 	fmt.Fprintf(&text, "recipe:       %d bytes, SHA-256 %s\nquorum:       %d of %d full nodes\n\n",
 		config.Model.RecipeBytes, config.Model.RecipeHash, config.Quorum(), len(config.FullNodes))
 	needs := estimateSizing(config)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -30,6 +31,8 @@ type sizing struct {
 	fullDiskBytes, lightDiskBytes       float64
 	// roundBytes is what the busiest full node receives per round. It sends about as much.
 	roundBytes float64
+	// updateBytes and aggregateBytes are what a light node sends and receives per round.
+	updateBytes, aggregateBytes float64
 	// linkMbit suffices for the configured period, and minPeriod for the declared capacities.
 	linkMbit  float64
 	minPeriod time.Duration
@@ -38,7 +41,7 @@ type sizing struct {
 }
 
 func estimateSizing(config *genesis.Config) sizing {
-	parameterCount := float64(config.Model.ParameterCount())
+	parameterCount := float64(config.Model.ParameterCount() / config.Settings.GetFragmentCount())
 	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1})
 	updateBytes := float64(availability.GetCodecLayout(config, 1).GetUpdateSize())
 	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
@@ -49,17 +52,22 @@ func estimateSizing(config *genesis.Config) sizing {
 		minCapacity, maxCapacity = min(minCapacity, config.CapacityMbit(participant)), max(maxCapacity, config.CapacityMbit(participant))
 	}
 	payloadBytes := stripeBytes * min(layout.GetFaultyLoad()*maxCapacity, float64(layout.GetStripeCount()))
-	transferSeconds := (stripeBytes*layout.GetFaultyLoad() + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
+	// A light node that declares its capacity is taken to upload at that rate too.
+	for _, member := range config.Members {
+		minCapacity = min(minCapacity, cmp.Or(member.CapacityMbit, minCapacity))
+	}
+	transferSeconds := (max(stripeBytes*layout.GetFaultyLoad(), updateBytes/minCapacity) + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
 	processingSeconds := parameterCount * processingTimePerParameter.Seconds()
 	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
 	return sizing{
-		nodeMemoryBytes: nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * parameterCount,
+		nodeMemoryBytes: nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * float64(config.Model.ParameterCount()),
 		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)+audit.EstimateDiskBytes(config)) + payloadBytes + updateBytes,
 		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
 		roundBytes:     payloadBytes + aggregateBytes,
-		linkMbit:       (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),
-		aggregateTime:  time.Duration(math.Ceil(aggregateBytes*float64(len(config.Members)-len(config.FullNodes))*8/1e6/totalCapacity)) * time.Second,
-		minPeriod:      time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
+		updateBytes:    updateBytes, aggregateBytes: aggregateBytes,
+		linkMbit:      (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),
+		aggregateTime: time.Duration(math.Ceil(aggregateBytes*float64(len(config.Members)-len(config.FullNodes))*8/1e6/totalCapacity)) * time.Second,
+		minPeriod:     time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
 	}
 }
 
@@ -71,6 +79,7 @@ func (s sizing) String() string {
 	}
 	return fmt.Sprintf("needs memory: %s per node; a float32 trainer adds %s of host memory\n", formatBytes(s.nodeMemoryBytes), formatBytes(s.trainerMemoryBytes)) +
 		fmt.Sprintf("needs disk:   %s per full node and %s per light node, with the default retention\n", formatBytes(s.fullDiskBytes), formatBytes(s.lightDiskBytes)) +
-		fmt.Sprintf("needs link:   %s, for up to %s per round\n", link, formatBytes(s.roundBytes)) +
+		fmt.Sprintf("needs link:   %s, for up to %s per round; a light node sends %.0f MB and receives %.0f MB\n",
+			link, formatBytes(s.roundBytes), math.Ceil(s.updateBytes/1e6), math.Ceil(s.aggregateBytes/1e6)) +
 		fmt.Sprintf("needs period: at least %s at the declared capacities, which allows for a third of the full nodes failing\n", s.minPeriod)
 }
