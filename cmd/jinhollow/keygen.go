@@ -20,7 +20,7 @@ type keygenCommand struct {
 	Name         string  `required:"" help:"The lab's display name."`
 	Address      string  `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. With it the lab is a full node, without it a light node."`
 	Weight       *int    `placeholder:"N" help:"The lab's compute, in a unit that all labs agree on, such as thousands of tokens per second. 0 only votes."`
-	CapacityMbit float64 `placeholder:"RATE" help:"The download rate that this full node sustains, in Mbit/s (default: the network's link_mbit)."`
+	CapacityMbit float64 `placeholder:"RATE" help:"The download rate that this full node sustains, or the slower direction of a light node, in Mbit/s (default: the network's link_mbit)."`
 	Key          string  `default:"lab.key" placeholder:"FILE" help:"Private key file to create (default: ${default})."`
 	Entry        string  `default:"lab.toml" placeholder:"FILE" help:"Public entry file to create (default: ${default})."`
 	outputFlags
