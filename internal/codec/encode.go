@@ -2,6 +2,7 @@ package codec
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -55,6 +56,20 @@ func NewEncoder(layout Layout) *Encoder {
 		encoder.pieces = append(encoder.pieces, make([]byte, layout.GetPieceSize(stripe)))
 	}
 	return encoder
+}
+
+// Fork returns an Encoder of the same update for another goroutine. No block may be divided between the ranges of two forks.
+func (e *Encoder) Fork() *Encoder {
+	return &Encoder{layout: e.layout, pieces: e.pieces, partialBlocks: map[int]*partialBlock{}}
+}
+
+// Join adds what a fork has encoded, after its last EncodeRange.
+func (e *Encoder) Join(fork *Encoder) {
+	maps.Copy(e.partialBlocks, fork.partialBlocks)
+	e.valueCount += fork.valueCount
+	for key, count := range fork.norms {
+		e.norms[key] += count
+	}
 }
 
 // EncodeRange encodes the parameters from index offset on. A value that cannot

@@ -2,14 +2,11 @@ package safetensors
 
 import (
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -19,13 +16,20 @@ import (
 const (
 	// MaxHeaderSize bounds the JSON header of a safetensors input.
 	MaxHeaderSize = 4 << 20
-	// streamValues is the number of values that are read or written at a time.
-	streamValues = 32 << 10
+	// streamValues is the number of values that are read or written at a time. A 32nd of it is a multiple of both block sizes of package codec.
+	streamValues = 1024 * codec.BlockSize * codec.RawBlockSize / 4
 )
 
 // ErrInvalid matches every error that the contents of a safetensors
 // input cause, as opposed to an error of its reader.
 var ErrInvalid = errors.New("invalid safetensors")
+
+// ErrOtherTensors matches those of them that mean that the names or shapes are not the expected ones.
+var ErrOtherTensors = errors.New("other tensors")
+
+type mismatchError struct{ error }
+
+func (e mismatchError) Unwrap() []error { return []error{e.error, ErrOtherTensors} }
 
 func newFormatError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
@@ -34,40 +38,6 @@ func newFormatError(format string, arguments ...any) error {
 // GetMaxSize returns the length of the longest valid input for a model.
 func GetMaxSize(parameterCount int) int64 {
 	return 8 + MaxHeaderSize + 8*int64(parameterCount)
-}
-
-// EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces.
-// It holds only the pieces in memory. The input has exactly the given tensors that have values,
-// in any order, each with a floating-point dtype. Its metadata may have an UpdateMetadata.
-func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layout) ([][]byte, error) {
-	stored, metadata, err := readHeader(reader)
-	if err != nil {
-		return nil, err
-	}
-	stepCount, err := strconv.ParseUint(cmp.Or(metadata[stepsKey], "0"), 10, 32)
-	if err != nil {
-		return nil, newFormatError("metadata %q is %.40q, expected an integer from 0 to %d", stepsKey, metadata[stepsKey], uint32(math.MaxUint32))
-	}
-	for _, tensor := range tensors {
-		if !tensor.HasValues() && stored[tensor.Name].isFloat() {
-			return nil, newFormatError("tensor %q has the kind %q, so an update must omit it", tensor.Name, tensor.Kind)
-		}
-	}
-	encoder := codec.NewEncoder(layout)
-	encoder.StepCount = uint32(stepCount)
-	encoder.Scores, err = base64.StdEncoding.DecodeString(metadata[scoresKey])
-	if maxLength := codec.ScoreKindCount * layout.ScoredCount; err != nil || len(encoder.Scores) > maxLength {
-		return nil, newFormatError("metadata %q is %.40q, expected the base64 of at most %d bytes", scoresKey, metadata[scoresKey], maxLength)
-	}
-	err = readValues(reader, stored, tensors, encoder.EncodeRange)
-	if valueError := (*codec.ValueError)(nil); errors.As(err, &valueError) {
-		return nil, newFormatError("%s is %v, expected a finite value from %d to %d",
-			DescribeElement(tensors, valueError.Index), valueError.Value, -codec.MaxValue, codec.MaxValue)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return encoder.Finish()
 }
 
 // Read reads a parameter vector, as EncodeUpdate reads its input, but skips the data of an alias or a local tensor.
@@ -95,11 +65,15 @@ func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	if err != nil {
 		return nil, err
 	}
+	ranges, err := newRangeReader(reader, stored, tensors)
+	if err != nil {
+		return nil, err
+	}
 	store, err := allocate(tensors)
 	if err != nil {
 		return nil, err
 	}
-	return tensors, readValues(reader, stored, tensors, func(offset int, values []float32) error {
+	return tensors, ranges.consumeRanges(func(offset int, values []float32) error {
 		if index := codec.FindNonFinite(values); index >= 0 {
 			return newFormatError("%s is %v, expected a finite value", DescribeElement(tensors, offset+index), values[index])
 		}
@@ -166,9 +140,9 @@ func matchTensors(stored fileHeader, tensors []genesis.Tensor) (map[string]int, 
 		switch info, found := stored[tensor.Name]; {
 		case !tensor.HasValues():
 		case !found:
-			return nil, newFormatError("tensor %q of shape %v is missing", tensor.Name, tensor.Shape)
+			return nil, mismatchError{newFormatError("tensor %q of shape %v is missing", tensor.Name, tensor.Shape)}
 		case !slices.Equal(info.Shape, tensor.Shape):
-			return nil, newFormatError("tensor %q has shape %v, expected %v", tensor.Name, info.Shape, tensor.Shape)
+			return nil, mismatchError{newFormatError("tensor %q has shape %v, expected %v", tensor.Name, info.Shape, tensor.Shape)}
 		case !info.isFloat():
 			return nil, newFormatError("tensor %q has dtype %v, expected F32, F16, BF16 or F64", tensor.Name, info.DType)
 		}
@@ -176,70 +150,8 @@ func matchTensors(stored fileHeader, tensors []genesis.Tensor) (map[string]int, 
 	}
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
 		if _, found := indexes[name]; !found && stored[name].isFloat() {
-			return nil, newFormatError("tensor %.200q is not part of the model", name)
+			return nil, mismatchError{newFormatError("tensor %.200q is not part of the model", name)}
 		}
 	}
 	return indexes, nil
-}
-
-// readValues passes the input's data to consume as ranges of the parameter vector.
-func readValues(reader io.Reader, stored fileHeader, tensors []genesis.Tensor,
-	consume func(offset int, values []float32) error,
-) error {
-	indexes, err := matchTensors(stored, tensors)
-	if err != nil {
-		return err
-	}
-	offsets := make([]int, len(tensors)+1)
-	for index, tensor := range tensors {
-		offsets[index+1] = offsets[index] + tensor.ElementCount()
-	}
-	decoder := new(tensorDecoder)
-	for _, name := range stored.listNamesByOffset() {
-		index := indexes[name]
-		err := decoder.readTensor(reader, name, stored[name], func(start int, values []float32) error {
-			if !tensors[index].HasValues() {
-				return nil
-			}
-			return consume(offsets[index]+start, values)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	switch _, err := io.ReadFull(reader, decoder.encoded[:1]); err {
-	case io.EOF:
-		return nil
-	case nil:
-		return newFormatError("input continues after the last tensor")
-	default:
-		return err
-	}
-}
-
-// tensorDecoder holds the buffers of readTensor.
-type tensorDecoder struct {
-	encoded [8 * streamValues]byte
-	values  [streamValues]float32
-}
-
-// readTensor reads one tensor's data, and passes the values of a floating-point tensor to consume in ranges.
-func (d *tensorDecoder) readTensor(reader io.Reader, name string, info tensorInfo, consume func(start int, values []float32) error) error {
-	part, dataType := fmt.Sprintf("tensor %.200q", name), dataTypes[info.DType]
-	for start, remaining := 0, info.getByteCount(); remaining > 0; start += streamValues {
-		encoded := d.encoded[:min(remaining, int64(streamValues/8*dataType.bitCount))]
-		remaining -= int64(len(encoded))
-		if err := readPart(reader, encoded, part); err != nil {
-			return err
-		}
-		if !info.isFloat() {
-			continue
-		}
-		values := d.values[:8*len(encoded)/dataType.bitCount]
-		dataType.decode(encoded, values)
-		if err := consume(start, values); err != nil {
-			return err
-		}
-	}
-	return nil
 }

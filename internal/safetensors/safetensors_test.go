@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -131,4 +132,34 @@ func FuzzEncodeUpdate(f *testing.F) {
 			t.Fatalf("error %v does not match ErrInvalid", err)
 		}
 	})
+}
+
+func TestParallelEncodingEqualsSequentialEncoding(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	tensors := []genesis.Tensor{
+		{Name: "a", Shape: []int{7, 3*streamValues/7 + 1}}, {Name: "b", Shape: []int{2*streamValues + 5}, Kind: genesis.Averaged},
+		{Name: "c"}, {Name: "d", Shape: []int{streamValues + 1}, Kind: genesis.Frozen}, {Name: "e", Shape: []int{2*streamValues + 63}},
+	}
+	layout, random := codec.NewLayout(tensors, 5), rand.New(rand.NewPCG(1, 2))
+	values := make([]float32, layout.GetParameterCount())
+	for index := range values {
+		values[index] = float32(random.NormFloat64() * math.Exp(float64(index/streamValues)-9))
+	}
+	encodeValues := func() ([][]byte, error) {
+		var body bytes.Buffer
+		_ = Write(&body, tensors, values)
+		return EncodeUpdate(iotest.HalfReader(&body), tensors, layout)
+	}
+	expected, _ := layout.Encode(values)
+	if actual, err := encodeValues(); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the pieces differ from those of the whole vector, error %v", err)
+	}
+	for _, index := range []int{0, 4 * streamValues, len(values) - 1} {
+		previous := values[index]
+		values[index] = float32(math.NaN())
+		if _, err := encodeValues(); err == nil || !strings.Contains(err.Error(), DescribeElement(tensors, index)) {
+			t.Errorf("the error is %v, expected it to name parameter %d", err, index)
+		}
+		values[index] = previous
+	}
 }

@@ -29,7 +29,15 @@ func decodeFloat64(encoded []byte, values []float32) {
 	}
 }
 
+// decodeFloat32 and decodeBFloat16 are unrolled, because they limit the rate of an upload.
 func decodeFloat32(encoded []byte, values []float32) {
+	for ; len(values) >= 8 && len(encoded) >= 32; encoded, values = encoded[32:], values[8:] {
+		getValue := func(index int) float32 {
+			return math.Float32frombits(binary.LittleEndian.Uint32(encoded[4*index : 4*index+4]))
+		}
+		values[0], values[1], values[2], values[3] = getValue(0), getValue(1), getValue(2), getValue(3)
+		values[4], values[5], values[6], values[7] = getValue(4), getValue(5), getValue(6), getValue(7)
+	}
 	for index := range values {
 		values[index] = math.Float32frombits(binary.LittleEndian.Uint32(encoded[4*index : 4*index+4]))
 	}
@@ -42,6 +50,16 @@ func decodeFloat16(encoded []byte, values []float32) {
 }
 
 func decodeBFloat16(encoded []byte, values []float32) {
+	for ; len(values) >= 8 && len(encoded) >= 16; encoded, values = encoded[16:], values[8:] {
+		getPair := func(index int) (float32, float32) {
+			pair := binary.LittleEndian.Uint32(encoded[4*index : 4*index+4])
+			return math.Float32frombits(pair << 16), math.Float32frombits(pair &^ 0xffff)
+		}
+		values[0], values[1] = getPair(0)
+		values[2], values[3] = getPair(1)
+		values[4], values[5] = getPair(2)
+		values[6], values[7] = getPair(3)
+	}
 	for index := range values {
 		values[index] = math.Float32frombits(uint32(binary.LittleEndian.Uint16(encoded[2*index:2*index+2])) << 16)
 	}
