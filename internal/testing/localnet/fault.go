@@ -113,7 +113,8 @@ func (l *launcher) sleep(duration time.Duration) {
 // startFault applies a fault to nodes and schedules its end. The caller holds the mutex.
 func (l *launcher) startFault(key faultKey, nodes []*localNode) {
 	fault := &l.Scenario.Faults[key.Index]
-	processes := make([]*process, len(nodes))
+	// On a starved host the launcher may be descheduled for seconds between a signal and its entry.
+	processes, startTime := make([]*process, len(nodes)), l.getTime()
 	for index, n := range nodes {
 		processes[index] = n.process
 		switch fault.Kind {
@@ -129,7 +130,7 @@ func (l *launcher) startFault(key faultKey, nodes []*localNode) {
 	}
 	for _, n := range nodes {
 		if fault.Kind == scenario.FaultPause || fault.EndsProcess() {
-			l.addEntry(history.Entry{Kind: history.KindFaultStart, Node: n.index, Index: key.Index, Round: key.Round})
+			l.addEntry(history.Entry{Time: startTime, Kind: history.KindFaultStart, Node: n.index, Index: key.Index, Round: key.Round})
 		}
 	}
 	l.printFault(key, "starts")
