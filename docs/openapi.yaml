@@ -10,6 +10,21 @@ security:
   - token: []
 
 paths:
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether the process serves.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether the node is current. Otherwise the answer is 503 `not_current`.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus
@@ -87,7 +102,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/Round"}]
       requestBody:
         required: true
-        description: Base minus trained weights as safetensors, with exactly the model's tensors as F32, F16, BF16, F64, F8_E4M3 or F8_E5M2.
+        description: Base minus trained weights as safetensors, with exactly the rows of the round's fragment as F32, F16, BF16, F64, F8_E4M3 or F8_E5M2.
         content: {application/octet-stream: {}}
       responses:
         "202":
@@ -107,11 +122,23 @@ paths:
     get:
       operationId: getModel
       summary: The weights after a round. 404 until they are certified, 410 once pruned.
-      parameters: [{$ref: "#/components/parameters/Round"}, {$ref: "#/components/parameters/Wait"}]
+      parameters: [{$ref: "#/components/parameters/Round"}, {$ref: "#/components/parameters/Wait"}, {$ref: "#/components/parameters/Range"}]
       responses:
-        "200":
-          description: Float32 safetensors.
-          content: {application/octet-stream: {}}
+        "200": {$ref: "#/components/responses/Weights"}
+        "206": {$ref: "#/components/responses/Weights"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/models/{round}/fragments/{fragment}:
+    get:
+      operationId: getFragment
+      summary: One fragment of the weights after a round, with the rows that `fragments` in the network lists.
+      parameters:
+        - $ref: "#/components/parameters/Round"
+        - {name: fragment, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Range"
+      responses:
+        "200": {$ref: "#/components/responses/Weights"}
+        "206": {$ref: "#/components/responses/Weights"}
         default: {$ref: "#/components/responses/Error"}
   /v1/checkpoints/{round}:
     get:
@@ -261,7 +288,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/Round"}]
       responses:
         "200":
-          description: "`tensors` is in the order of the model, and empty if the round did not move it."
+          description: "`tensors` is in the order of the round's fragment, and empty if the round did not move it."
           content:
             application/json:
               schema:
@@ -279,7 +306,7 @@ paths:
                       properties:
                         name: {type: string}
                         ranges:
-                          description: The first row-major index of each range and one past its last, in ascending order.
+                          description: The first row-major index, among the fragment's rows of the tensor, of each range and one past its last, in ascending order.
                           type: array
                           items: {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Count"}}
         default: {$ref: "#/components/responses/Error"}
@@ -293,7 +320,7 @@ paths:
         content: {application/octet-stream: {}}
       responses:
         "200":
-          description: The entry `scores` for the `__metadata__` of the lab's next update.
+          description: The entry `scores` for the `__metadata__` of the lab's next update of the same fragment.
           content:
             application/json:
               schema:
@@ -387,6 +414,7 @@ components:
   parameters:
     Round: {name: round, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
     Participant: {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+    Range: {name: Range, in: header, description: One or more byte ranges., schema: {type: string, examples: [bytes=0-7]}}
     Wait:
       name: wait
       in: query
@@ -394,6 +422,14 @@ components:
       schema: {type: string, examples: [30s, 1.5m]}
 
   responses:
+    Health:
+      description: The condition holds.
+      content: {application/json: {schema: {type: object, required: [status], properties: {status: {const: ok}}}}}
+    Weights:
+      description: Float32 safetensors, or the requested ranges of them.
+      headers:
+        ETag: {description: "The hash of the model or the fragment, in quotes.", schema: {type: string}}
+      content: {application/octet-stream: {}, multipart/byteranges: {}}
     Proposal:
       description: The proposal with its approvals so far.
       content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}
@@ -431,18 +467,30 @@ components:
     Count: {type: integer, minimum: 0}
     Counts: {type: array, items: {$ref: "#/components/schemas/Count"}}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Hashes: {type: array, items: {$ref: "#/components/schemas/Hash"}}
     Signature: {type: string, pattern: "^[0-9a-f]{128}$"}
 
     Status:
       type: object
       additionalProperties: false
-      required: [round, phase, finalized_round, model_hash, seconds_to_deadline, network_id, participant, full,
-                 decided_round, published, neighbor_count, membership, recent_rounds, alerts]
+      required: [round, phase, finalized_round, model_hash, fragment, fragment_hashes, seconds_to_deadline, network_id,
+                 participant, full, decided_round, published, neighbor_count, membership, recent_rounds, alerts]
       properties:
         round: {$ref: "#/components/schemas/Count"}
         phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed, replaced]}
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
+        fragment: {$ref: "#/components/schemas/Count", description: The index of the fragment that `round` carries.}
+        fragment_hashes: {$ref: "#/components/schemas/Hashes", description: Those of `model_hash`. That of a single fragment equals it.}
+        checkpoint_download:
+          type: object
+          description: Present while the node catches up through a checkpoint.
+          additionalProperties: false
+          required: [model_round, received_bytes, total_bytes]
+          properties:
+            model_round: {$ref: "#/components/schemas/Count"}
+            received_bytes: {$ref: "#/components/schemas/Count", description: Includes the fragments that the node already stores.}
+            total_bytes: {$ref: "#/components/schemas/Count"}
         seconds_since_confirmation: {type: number, minimum: 0, description: "Since another full node confirmed that it has no further certificate, or since the start. About 1 on a connected node, until the run ends."}
         round_period_seconds: {type: number, description: "The period in force: round_period, or up to 8 times that after overloaded rounds."}
         seconds_to_deadline: {type: number, minimum: 0, description: An upper bound of the time until the full nodes stop taking headers. It only falls. The round period until round 1's timer starts.}
@@ -530,7 +578,7 @@ components:
     Network:
       type: object
       additionalProperties: false
-      required: [network_id, config_digest, name, round_period_seconds, settings, model, members]
+      required: [network_id, config_digest, name, round_period_seconds, settings, model, fragments, members]
       properties:
         network_id: {$ref: "#/components/schemas/Hash"}
         config_digest: {$ref: "#/components/schemas/Hash", description: Identifies this roster and these settings.}
@@ -543,6 +591,7 @@ components:
           required: [initial_hash, recipe_hash, recipe_bytes, tensors]
           properties:
             initial_hash: {$ref: "#/components/schemas/Hash"}
+            initial_fragment_hashes: {$ref: "#/components/schemas/Hashes", description: Present with several fragments.}
             initial_format: {const: 1, description: Present if model 0 is a checkpoint of protocol version 1.}
             recipe_hash: {$ref: "#/components/schemas/Hash"}
             recipe_bytes: {$ref: "#/components/schemas/Count"}
@@ -557,6 +606,19 @@ components:
                   shape: {type: array, items: {$ref: "#/components/schemas/Count"}}
                   kind: {enum: [averaged, frozen, alias, local], description: Absent for a trained tensor. No update or model holds an alias or a local tensor.}
                   target: {type: string, description: The tensor of which an alias is a second name.}
+        fragments:
+          type: array
+          description: For each fragment, its rows of each tensor, in the order of its parameter vector. A scalar has one row.
+          items:
+            type: array
+            items:
+              type: object
+              additionalProperties: false
+              required: [name, first_row, row_count]
+              properties:
+                name: {type: string}
+                first_row: {$ref: "#/components/schemas/Count"}
+                row_count: {$ref: "#/components/schemas/Count"}
         addresses:
           type: object
           description: By participant, the address that this node dials where it differs from the roster's.
@@ -739,6 +801,7 @@ components:
         certificate: {$ref: "#/components/schemas/Certificate"}
         amendment: {type: string}
         model_hash: {oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
+        fragment_hashes: {$ref: "#/components/schemas/Hashes", description: Present with several fragments once the model is certified.}
         aggregate_root: {oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
         standings:
           description: The labs whose reputation is below 255 or whose harm is above 0. Above a harm of 127 an update earns no credit.

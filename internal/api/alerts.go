@@ -50,6 +50,10 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	case status.StallReason != "":
 		addAlert("Round %d is not advancing: %s.", status.Round, status.StallReason)
 	}
+	if download := status.CheckpointDownload; download != nil {
+		addAlert("It has %d%% of the checkpoint of round %d: %.1f of %.1f MB.",
+			100*download.ReceivedBytes/download.TotalBytes, download.Round, float64(download.ReceivedBytes)/1e6, float64(download.TotalBytes)/1e6)
+	}
 	if len(status.WaitingFor) > 0 {
 		addAlert(waitingFormat, describeAwaitedNodes(status, status.peerConfig))
 	}

@@ -21,7 +21,12 @@ type Pins struct {
 }
 
 func (s *Server) getCheckpoint(w http.ResponseWriter, r *http.Request) error {
-	return s.streamModel(w, r, s.node.WriteCheckpoint)
+	round, err := s.waitForDownloadSlot(r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	return abortPartialResponse(r, s.node.WriteCheckpoint(r.Context(), round, w))
 }
 
 func (s *Server) listPins(w http.ResponseWriter, _ *http.Request) error {

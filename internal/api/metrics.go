@@ -55,6 +55,8 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	m.writeGauge("round", "The round in progress.", float64(status.Round))
 	m.writeGauge("decided_round", "The last round with a certified decision table.", float64(status.DecidedRound))
 	m.writeGauge("finalized_round", "The last round whose certified model the node holds.", float64(status.FinalizedRound))
+	m.writeGauge("fragment", "The fragment that the round in progress carries.", float64(status.Fragment))
+	m.writeGauge("fragments", "The number of fragments of the model.", float64(config.Settings.GetFragmentCount()))
 	m.writeGauge("deadline_seconds", "Time until the deadline of the round in progress.", status.SecondsToDeadline)
 	for _, phase := range []node.Phase{
 		node.PhaseCatchingUp, node.PhaseWaitingForQuorum, node.PhaseOpen, node.PhaseDeciding,
@@ -74,6 +76,11 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	m.writeGauge("alerts", "Alerts in GET /v1/status.", float64(len(status.Alerts)))
 	m.writeGauge("unreachable_peers", "Peers that the node has recently failed to dial.", float64(len(status.DialErrors)))
 	m.writeFlag("published", "1 if this lab has published in the round in progress.", status.Published)
+	if download := status.CheckpointDownload; download != nil {
+		const help = "Bytes of the checkpoint that the node is downloading."
+		m.writeGauge("checkpoint_download_bytes", help, float64(download.ReceivedBytes), "kind", "received")
+		m.writeGauge("checkpoint_download_bytes", help, float64(download.TotalBytes), "kind", "total")
+	}
 	m.writeGauge("full_nodes", "Full nodes in the roster.", float64(len(config.FullNodes)))
 	m.writeGauge("neighbors", "Connected peers.", float64(len(s.node.ListNeighbors())))
 	const receivedHelp, sentHelp = "Bytes received from peers.", "Bytes sent to peers."

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -71,6 +72,7 @@ func writeJSONWithStatus(w http.ResponseWriter, httpStatus int, value any) error
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)+1))
 	w.WriteHeader(httpStatus)
 	_, _ = w.Write(append(encoded, '\n')) // A write fails only if the client has disconnected.
 	return nil

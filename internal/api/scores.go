@@ -23,20 +23,20 @@ func init() {
 // Sample is the response of GET /v1/rounds/{round}/sample: the parameters of which a probe of that round has the gradients.
 type Sample struct {
 	Round uint64 `json:"round"`
-	// Tensors is in the order of the genesis file. It is empty if the round did not move the model.
+	// Tensors is in the order of the round's fragment. It is empty if the round did not move the model.
 	Tensors []SampledTensor `json:"tensors"`
 }
 
 // SampledTensor lists the sampled elements of one trained tensor.
 type SampledTensor struct {
 	Name string `json:"name"`
-	// Ranges holds the first row-major index of each range and one past its last, in ascending order.
+	// Ranges holds the first row-major index, among the fragment's rows of the tensor, of each range and one past its last, in ascending order.
 	Ranges [][2]int `json:"ranges"`
 }
 
 // Scores is the response of POST /v1/rounds/{round}/scores.
 type Scores struct {
-	// Scores is the metadata entry "scores" of the lab's update of the next round.
+	// Scores is the metadata entry "scores" of the lab's update of the next round that carries the same fragment.
 	Scores []byte `json:"scores"`
 }
 
@@ -56,7 +56,7 @@ func (s *Server) getSample(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, Sample{round, groupSpans(config.Model.Tensors, scorer.ListSpans())})
+	return writeJSON(w, Sample{round, groupSpans(config.Fragment(round).Tensors, scorer.ListSpans())})
 }
 
 // groupSpans converts ascending spans of the parameter vector to ranges within their tensors, and joins adjacent ones.

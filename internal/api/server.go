@@ -35,7 +35,7 @@ func registerRoute(pattern string, handler handlerFunc) {
 	routes = append(routes, route{pattern: pattern, handler: handler})
 }
 
-// registerPublicRoute adds an endpoint that requires no token. It must not reveal any state of the node.
+// registerPublicRoute adds an endpoint that requires no token. It must reveal nothing but whether the node is current.
 func registerPublicRoute(pattern string, handler handlerFunc) {
 	routes = append(routes, route{pattern: pattern, handler: handler, isPublic: true})
 }

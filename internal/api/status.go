@@ -139,12 +139,18 @@ func (s *Server) countProposals(status Status) (counts ProposalCounts) {
 }
 
 func (s *Server) convertStatus(status node.Status) Status {
+	var download *CheckpointDownload
+	if status.Checkpoint.TotalBytes > 0 {
+		download = new(CheckpointDownload(status.Checkpoint))
+	}
 	return Status{
 		Round:              status.Round,
 		Phase:              string(status.Phase),
 		Current:            status.IsCurrent,
 		FinalizedRound:     status.FinalizedRound,
 		ModelHash:          status.ModelHash.String(),
+		Fragment:           s.node.GetGenesis().FragmentIndex(status.Round),
+		FragmentHashes:     status.FragmentHashes,
 		SecondsToDeadline:  status.TimeToDeadline.Seconds(),
 		SecondsToPublish:   max(status.TimeToDeadline-status.PublishLead, 0).Seconds(),
 		NetworkID:          s.node.GetGenesis().NetworkID.String(),
@@ -160,6 +166,7 @@ func (s *Server) convertStatus(status node.Status) Status {
 
 		SecondsSinceConfirmation: status.ConfirmationAge.Seconds(),
 		RoundPeriodSeconds:       status.Period.Seconds(),
+		CheckpointDownload:       download,
 		period:                   status.Period,
 	}
 }
@@ -184,7 +191,7 @@ func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
 
 // DescribeNetwork returns the JSON form of config.
 func DescribeNetwork(config *genesis.Config) Network {
-	return Network{
+	network := Network{
 		NetworkID:          config.NetworkID,
 		ConfigDigest:       config.Digest,
 		Name:               config.Name,
@@ -193,6 +200,17 @@ func DescribeNetwork(config *genesis.Config) Network {
 		Model:              config.Model,
 		Members:            config.Members,
 	}
+	network.Settings.FragmentCount, network.Settings.ResultBits = config.Settings.GetFragmentCount(), config.Settings.GetResultBits()
+	for _, fragment := range config.Fragments() {
+		var rows []TensorRows
+		for index, tensor := range fragment.Tensors {
+			if slice := fragment.Slices[index]; tensor.HasValues() {
+				rows = append(rows, TensorRows{tensor.Name, slice.FirstRow, slice.RowCount})
+			}
+		}
+		network.Fragments = append(network.Fragments, rows)
+	}
+	return network
 }
 
 func (s *Server) getRecipe(w http.ResponseWriter, r *http.Request) error {

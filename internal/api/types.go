@@ -53,29 +53,35 @@ func GetErrorCode(err error) string {
 
 // Status is the response of GET /v1/status. node.Status documents the fields.
 type Status struct {
-	Round              uint64               `json:"round"`
-	Phase              string               `json:"phase"`
-	Current            bool                 `json:"current"`
-	FinalizedRound     uint64               `json:"finalized_round"`
-	ModelHash          string               `json:"model_hash"`
-	SecondsToDeadline  float64              `json:"seconds_to_deadline"`
-	SecondsToPublish   float64              `json:"seconds_to_publish"`
-	NetworkID          string               `json:"network_id"`
-	Participant        *genesis.Participant `json:"participant"` // nil while Membership is node.Joining
-	Full               bool                 `json:"full"`
-	DecidedRound       uint64               `json:"decided_round"`
-	Published          bool                 `json:"published"`
-	NeighborCount      int                  `json:"neighbor_count"`
-	NotSigningReason   string               `json:"not_signing_reason,omitempty"`
-	StallReason        string               `json:"stall_reason,omitempty"`
-	BannedThroughRound uint64               `json:"banned_through_round,omitempty"`
-	UploadProblem      string               `json:"upload_problem,omitempty"`
-	Conflict           string               `json:"conflict,omitempty"`
+	Round          uint64 `json:"round"`
+	Phase          string `json:"phase"`
+	Current        bool   `json:"current"`
+	FinalizedRound uint64 `json:"finalized_round"`
+	ModelHash      string `json:"model_hash"`
+	// Fragment is the index of the fragment that Round carries, and FragmentHashes are those of ModelHash.
+	Fragment           int                    `json:"fragment"`
+	FragmentHashes     genesis.FragmentHashes `json:"fragment_hashes"`
+	SecondsToDeadline  float64                `json:"seconds_to_deadline"`
+	SecondsToPublish   float64                `json:"seconds_to_publish"`
+	NetworkID          string                 `json:"network_id"`
+	Participant        *genesis.Participant   `json:"participant"` // nil while Membership is node.Joining
+	Full               bool                   `json:"full"`
+	DecidedRound       uint64                 `json:"decided_round"`
+	Published          bool                   `json:"published"`
+	NeighborCount      int                    `json:"neighbor_count"`
+	NotSigningReason   string                 `json:"not_signing_reason,omitempty"`
+	StallReason        string                 `json:"stall_reason,omitempty"`
+	BannedThroughRound uint64                 `json:"banned_through_round,omitempty"`
+	UploadProblem      string                 `json:"upload_problem,omitempty"`
+	Conflict           string                 `json:"conflict,omitempty"`
 
 	// SecondsSinceConfirmation is node.Status.ConfirmationAge.
 	SecondsSinceConfirmation float64 `json:"seconds_since_confirmation"`
 	// RoundPeriodSeconds is node.Status.Period.
 	RoundPeriodSeconds float64 `json:"round_period_seconds"`
+
+	// CheckpointDownload is nil unless the node is downloading a checkpoint.
+	CheckpointDownload *CheckpointDownload `json:"checkpoint_download,omitempty"`
 
 	Membership   node.Membership `json:"membership"`
 	RecentRounds []RecentRound   `json:"recent_rounds"`
@@ -109,6 +115,15 @@ type Status struct {
 	peerConfig *genesis.Config
 }
 
+// CheckpointDownload is the progress of a node that catches up through a checkpoint.
+type CheckpointDownload struct {
+	// The key "round" occurs once in a Status.
+	Round uint64 `json:"model_round"`
+	// ReceivedBytes includes the fragments that the node already stores.
+	ReceivedBytes int64 `json:"received_bytes"`
+	TotalBytes    int64 `json:"total_bytes"`
+}
+
 // ProposalCounts counts the proposals that have not taken effect.
 type ProposalCounts struct {
 	PendingCount int `json:"pending_count"`
@@ -129,8 +144,17 @@ type Network struct {
 	Settings           genesis.Settings `json:"settings"`
 	Model              genesis.Model    `json:"model"`
 	Members            []genesis.Member `json:"members"`
+	// Fragments lists the rows of each fragment, in the order of its parameter vector.
+	Fragments [][]TensorRows `json:"fragments"`
 	// Addresses holds the addresses at which the node dials members, where they differ from the roster's.
 	Addresses map[genesis.Participant]string `json:"addresses,omitempty"`
+}
+
+// TensorRows is the part of a tensor that a fragment has. A scalar has one row.
+type TensorRows struct {
+	Name     string `json:"name"`
+	FirstRow int    `json:"first_row"`
+	RowCount int    `json:"row_count"`
 }
 
 // PublishResult is the response of PUT /v1/rounds/{r}/update.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
@@ -24,10 +25,23 @@ func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 		return nil, fmt.Errorf("%w: this member has weight 0 in round %d, so it only votes; a vote can give it a weight", ErrInvalidUpdate, round)
 	}
 	pieces, err := safetensors.EncodeUpdate(body, config.Fragment(round).Tensors, availability.GetCodecLayout(config, round))
+	if errors.Is(err, safetensors.ErrOtherTensors) {
+		err = fmt.Errorf("%w%s", err, ExplainFragment(config, round))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
 	return pieces, nil
+}
+
+// ExplainFragment returns what to append to the error for an update of round that has other tensors, which is "" without fragments.
+func ExplainFragment(config *genesis.Config, round uint64) string {
+	if config.Settings.GetFragmentCount() == 1 {
+		return ""
+	}
+	index := config.FragmentIndex(round)
+	return fmt.Sprintf("; round %d carries only fragment %d of %d, so send the rows that fragments[%d] of GET /v1/network lists, "+
+		"and keep the trained weights of the other fragments for their rounds", round, index, config.Settings.GetFragmentCount(), index)
 }
 
 // SealUpdate returns the payload of pieces.

@@ -170,7 +170,7 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 		l.ownPayload = &retainedPayload{Payload: payload, round: number, verifiedChunks: l.storage.chunks}
 		// The caller's next status must show the publication.
 		l.publishedPieces = pieces
-		n.recentUpdates.addUpdate(number, pieces)
+		n.recentUpdates.addUpdate(n.options.Genesis.FragmentIndex(number), number, pieces)
 		l.advance()
 		return &header, nil
 	})

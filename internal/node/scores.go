@@ -3,16 +3,17 @@ package node
 import (
 	"sync"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 )
 
-// maxSteplessRounds bounds the search for the last round with a step before a scored one.
-const maxSteplessRounds = 8
+// maxSteplessCycles bounds the search for the last step of a fragment before a scored one.
+const maxSteplessCycles = 8
 
-// recentUpdates holds the pieces of the lab's last two updates. After a restart it gives no response scores for two rounds.
+// recentUpdates holds the pieces of the lab's last two updates of each fragment. After a restart it gives no response scores for two cycles.
 type recentUpdates struct {
 	mutex   sync.Mutex
-	updates [2]ownUpdate
+	updates [genesis.MaxFragmentCount][2]ownUpdate
 }
 
 type ownUpdate struct {
@@ -20,16 +21,16 @@ type ownUpdate struct {
 	pieces [][]byte
 }
 
-func (r *recentUpdates) addUpdate(round uint64, pieces [][]byte) {
+func (r *recentUpdates) addUpdate(fragment int, round uint64, pieces [][]byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.updates = [2]ownUpdate{r.updates[1], {round, pieces}}
+	r.updates[fragment] = [2]ownUpdate{r.updates[fragment][1], {round, pieces}}
 }
 
-func (r *recentUpdates) findPieces(round uint64) [][]byte {
+func (r *recentUpdates) findPieces(fragment int, round uint64) [][]byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, update := range r.updates {
+	for _, update := range r.updates[fragment] {
 		if update.round == round {
 			return update.pieces
 		}
@@ -44,7 +45,8 @@ func (n *Node) NewScorer(round uint64) (*model.Scorer, error) {
 	}
 	current, err := n.readScoredRound(round)
 	var previous model.ScoredRound
-	for age := uint64(1); err == nil && !current.IsEmpty() && previous.IsEmpty() && age <= min(round, maxSteplessRounds); age++ {
+	cycle := uint64(n.options.Genesis.Settings.GetFragmentCount())
+	for age := cycle; err == nil && !current.IsEmpty() && previous.IsEmpty() && age <= min(round, maxSteplessCycles*cycle); age += cycle {
 		previous, err = n.readScoredRound(round - age)
 	}
 	if err != nil {
@@ -55,5 +57,5 @@ func (n *Node) NewScorer(round uint64) (*model.Scorer, error) {
 
 func (n *Node) readScoredRound(round uint64) (model.ScoredRound, error) {
 	sketches, err := n.models.ReadSketches(round)
-	return model.ScoredRound{Sketches: sketches, OwnPieces: n.recentUpdates.findPieces(round)}, err
+	return model.ScoredRound{Sketches: sketches, OwnPieces: n.recentUpdates.findPieces(n.options.Genesis.FragmentIndex(round), round)}, err
 }

@@ -15,12 +15,12 @@ from localnet import REPOSITORY, Node
 from support import AdversarialRun, StartNetwork
 
 DESCRIPTION = yaml.safe_load((REPOSITORY / "docs" / "openapi.yaml").read_text())
-GET_PATHS = [path for path, operations in DESCRIPTION["paths"].items() if "get" in operations]
+GET_PATHS = [path for path, operations in DESCRIPTION["paths"].items() if "get" in operations and "/v1/" in path]
 
 
 def call_operation(node: Node, method: str, path: str, body: bytes | None = None, **values: Any) -> tuple[int, Any]:
     """Send a request, check the response against the description, and return its status and content."""
-    request = urllib.request.Request(node.api_url + path.format(**values), body, method=method.upper())
+    request = urllib.request.Request(node.api_url + path.format(fragment=0, **values), body, method=method.upper())
     request.add_header("Authorization", f"Bearer {values.get('token', node.api_token)}")
     try:
         response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
@@ -58,6 +58,11 @@ def test_get_matches_description(adversarial_run: AdversarialRun, path: str) -> 
     if "{round}" in path:
         assert call_operation(node, "get", path, round=10**6, participant=0)[0] == 404
         assert call_operation(node, "get", path, round="first", participant=0)[0] == 400
+
+
+@pytest.mark.parametrize("path", ["/healthz", "/readyz"])
+def test_probe_matches_description(adversarial_run: AdversarialRun, path: str) -> None:
+    assert call_operation(adversarial_run.node, "get", path, token="wrong") == (200, {"status": "ok"})
 
 
 def start_open_network(start_network: StartNetwork) -> Node:

@@ -19,8 +19,11 @@ const describePhase = ({ phase }) => phase.replaceAll("_", " ");
 // After the end of the run, status.round is a round that never opens.
 function describeProgress(status) {
   if (status.phase === "ended") return { "Last round": status.finalized_round, Phase: describePhase(status) };
+  const { checkpoint_download: download } = status;
   return {
     Round: status.current ? status.round : `${status.round} or later`,
+    ...(download && { [`Checkpoint of round ${download.model_round}`]: `${Math.floor((100 * download.received_bytes) / download.total_bytes)}%` }),
+    ...(status.fragment_hashes.length > 1 && { Fragment: `${status.fragment} (0 to ${status.fragment_hashes.length - 1})` }),
     Phase: describePhase(status),
     Deadline: describeDeadline(status),
     "Update of this round": status.banned_through_round ? "banned" : `${status.published ? "" : "not "}published`,
