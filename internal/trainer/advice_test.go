@@ -37,7 +37,8 @@ func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
-	if _, err := r.computeUpdate(ctx, 1); err != nil || requestCount.Load() < 3 {
+	r.setFragmentCount(1)
+	if _, err := r.computeUpdate(ctx, 1, testHashes); err != nil || requestCount.Load() < 3 {
 		t.Errorf("computeUpdate returned %v after %d status requests, expected nil after at least 3", err, requestCount.Load())
 	}
 }
@@ -53,7 +54,7 @@ func TestLateUploadRaisesTheUploadDuration(t *testing.T) {
 	recipe := DefaultRecipe()
 	r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
 	r.unsent = &computedUpdate{task: Task{Round: 1}, values: recipe.BuildInitialWeights()}
-	if err := r.trainRound(t.Context(), 1); err != nil {
+	if err := r.trainRound(t.Context(), 1, testHashes); err != nil {
 		t.Fatal(err)
 	}
 	if r.uploadDuration == 0 {

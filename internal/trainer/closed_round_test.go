@@ -42,7 +42,8 @@ func TestTrainerEndsItsStepsWhenItsRoundIsClosed(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
-			if _, err := r.computeUpdate(ctx, 1); err != nil || int(requestCount.Load()) < len(statuses) {
+			r.setFragmentCount(1)
+			if _, err := r.computeUpdate(ctx, 1, testHashes); err != nil || int(requestCount.Load()) < len(statuses) {
 				t.Errorf("computeUpdate returned %v after %d status requests, expected nil after at least %d", err, requestCount.Load(), len(statuses))
 			}
 		})

@@ -75,7 +75,7 @@ func TestFailedUploadIsRepeatedWithSameBytes(t *testing.T) {
 	recipe := DefaultRecipe()
 	recipe.StepCount = 1
 	// The second status gives the publish time.
-	scripted := &scriptedNode{statuses: append(slices.Repeat([]api.Status{{Round: 1, Phase: "open", Current: true}}, 3), api.Status{Phase: "ended"})}
+	scripted := &scriptedNode{statuses: append(slices.Repeat([]api.Status{{Round: 1, Phase: "open", Current: true, FragmentHashes: testHashes}}, 3), api.Status{Phase: "ended"})}
 	ctx, client := scripted.start(t, recipe)
 	err := Run(ctx, client, Options{Recipe: recipe})
 	if err != nil || len(scripted.updates) != 2 || scripted.updates[0] != scripted.updates[1] {

@@ -14,15 +14,17 @@ import (
 // Task asks for the update of one round.
 type Task struct {
 	Round uint64
-	// Base holds the weights after round Round-1. It is nil for the synthetic trainer. Producers do not modify it.
+	// Base holds the weights of the round's fragment after round Round-1. It is nil for the synthetic trainer. Producers do not modify it.
 	Base []float32
+	// Weights holds the whole of a LocalModel's weights, from which its steps start.
+	Weights []float32
 	// EditBatch, if not nil, modifies each batch before the gradient step.
 	EditBatch func(batch []Example)
 	// PublishTime, unless nil or zero, ends the local steps early, and may be set or decrease during them. The first step always runs.
 	PublishTime *atomic.Pointer[time.Time]
 }
 
-// Producer returns a pseudo-gradient (base minus trained weights), which the caller then owns.
+// Producer returns a pseudo-gradient (base minus trained weights) of the round's fragment, which the caller then owns.
 type Producer func(ctx context.Context, task Task) ([]float32, error)
 
 // Middleware wraps a Producer.
@@ -78,7 +80,7 @@ func (l *Lab) Clone() *Lab {
 	return &clone
 }
 
-// Train is a Producer that runs the recipe's local steps from task.Base.
+// Train is a Producer that runs the recipe's local steps from task.Base, for a model of one fragment.
 func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 	random := l.recipe.newGenerator(streamBatches, l.participant, task.Round)
 	weights, gradient := slices.Clone(task.Base), make([]float32, len(task.Base))

@@ -37,16 +37,18 @@ func (g *Gradients) BuildProbe(round uint64, spans []codec.Span) (probe model.Pr
 	return probe
 }
 
-// computeScores returns the lab's scores of the updates of round. A failure is only logged, because scores are optional.
-func (r *runner) computeScores(ctx context.Context, round uint64) (scores []byte) {
-	if round == 0 {
+// computeScores returns the scores that the update of updateRound carries, which are those of its fragment's previous round.
+// A failure is only logged, because scores are optional.
+func (r *runner) computeScores(ctx context.Context, updateRound uint64) (scores []byte) {
+	if updateRound <= uint64(len(r.fragments)) {
 		return nil
 	}
+	round := updateRound - uint64(len(r.fragments))
 	ctx, cancel := context.WithTimeout(ctx, r.idleTimeout/6) // The update waits for it.
 	defer cancel()
 	sample, err := r.client.GetSample(ctx, round)
 	if err == nil {
-		scores, err = r.client.ComputeScores(ctx, round, r.lab.Gradients.BuildProbe(round, listSpans(sample, r.Recipe.ListTensors())))
+		scores, err = r.client.ComputeScores(ctx, round, r.model.BuildProbe(round, listSpans(sample, r.getFragment(round).Tensors)))
 	}
 	if err != nil {
 		r.Logger.Info("could not score the other labs' updates", "round", round, "error", err)

@@ -16,6 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
@@ -55,9 +56,16 @@ type Options struct {
 type runner struct {
 	Options
 	client    *api.Client
-	produce   Producer   // Nil if the synthetic update is streamed.
 	lab       *Lab       // Nil for the synthetic trainer.
 	evaluator *Evaluator // Nil unless the validation loss is reported.
+
+	// setFragmentCount sets these.
+	fragments []genesis.Fragment
+	produce   Producer    // Nil if the synthetic update is streamed.
+	model     *LocalModel // Nil for the synthetic trainer.
+	// loadedHashes are those of the model's common weights.
+	loadedHashes map[int]signing.Hash
+
 	// uploadDuration is that of the last successful publish request, or of a longer late one since.
 	uploadDuration time.Duration
 	// unsent is the update of a publish request that failed. The retry sends the same values.
@@ -88,7 +96,7 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 		}
 		if err == nil && status.Current && status.Round >= round {
 			if round = status.Round; !status.Published && status.Phase != string(node.PhasePaused) && r.isInRange(round) {
-				err = r.trainRound(ctx, round)
+				err = r.trainRound(ctx, round, status.FragmentHashes)
 			}
 			if err == nil {
 				round++
@@ -114,17 +122,38 @@ func newRunner(client *api.Client, options Options) *runner {
 	}
 	if r.Recipe.Kind == KindBuiltin {
 		r.lab = NewLab(r.Recipe, r.Participant)
-		r.produce = r.lab.Train
 		if r.ReportValidationLoss {
 			r.evaluator = NewEvaluator(r.Recipe)
 		}
+	}
+	return r
+}
+
+// setFragmentCount completes the runner once the node has given that count, which no vote changes.
+func (r *runner) setFragmentCount(count int) {
+	r.fragments, r.loadedHashes = genesis.Model{Tensors: r.Recipe.ListTensors()}.Partition(count), map[int]signing.Hash{}
+	if r.lab != nil {
+		r.model = NewLocalModel(r.lab, r.fragments)
+		r.produce = r.model.Train
 	} else if r.Middleware != nil {
-		r.produce = NewSyntheticProducer(r.Recipe, r.Participant)
+		r.produce = func(ctx context.Context, task Task) ([]float32, error) {
+			return NewSyntheticProducer(r.getFragmentRecipe(task.Round), r.Participant)(ctx, task)
+		}
 	}
 	if r.Middleware != nil {
 		r.produce = r.Middleware(r.produce)
 	}
-	return r
+}
+
+func (r *runner) getFragment(round uint64) genesis.Fragment {
+	return r.fragments[round%uint64(len(r.fragments))]
+}
+
+// getFragmentRecipe returns the synthetic recipe whose model is the fragment of round.
+func (r *runner) getFragmentRecipe(round uint64) Recipe {
+	recipe := r.Recipe
+	recipe.ParameterCount = r.getFragment(round).ParameterCount()
+	return recipe
 }
 
 func (r *runner) waitForStatus(ctx context.Context, round uint64) (api.Status, error) {
@@ -145,11 +174,17 @@ func isPermanent(err error) bool {
 	return errors.Is(err, safetensors.ErrInvalid) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
 }
 
-// trainRound returns nil if there is nothing more to do in round.
-func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
+// trainRound returns nil if there is nothing more to do in round, whose base model has hashes.
+func (r *runner) trainRound(ctx context.Context, round uint64, hashes genesis.FragmentHashes) (err error) {
+	if hashes == "" {
+		return errors.New("the node's status has no fragment_hashes; it needs the trainer of its own release")
+	}
+	if r.fragments == nil {
+		r.setFragmentCount(hashes.Len())
+	}
 	update := r.unsent
 	if r.unsent = nil; update == nil || update.task.Round != round {
-		if update, err = r.computeUpdate(ctx, round); err != nil {
+		if update, err = r.computeUpdate(ctx, round, hashes); err != nil {
 			return err
 		}
 	}
@@ -187,7 +222,7 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		r.Logger.Info("published", "round", round)
 	}
 	if r.lab != nil {
-		r.reportLosses(ctx, update.task)
+		r.reportLosses(ctx, round)
 	}
 	return nil
 }
@@ -210,12 +245,13 @@ func (r *runner) cancelLateUpload(ctx context.Context, round uint64, cancel cont
 	}
 }
 
-func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *computedUpdate, err error) {
+func (r *runner) computeUpdate(ctx context.Context, round uint64, hashes genesis.FragmentHashes) (update *computedUpdate, err error) {
 	update = &computedUpdate{task: Task{Round: round}}
 	if r.lab != nil {
-		if update.task.Base, err = r.downloadWeights(ctx, round-1); err != nil {
+		if err := r.loadChangedFragments(ctx, round-1, hashes); err != nil {
 			return nil, err
 		}
+		update.task = r.model.NewTask(round)
 		publishTime, err := r.getPublishTime(ctx, round, r.uploadDuration)
 		if err != nil {
 			return nil, err
@@ -230,7 +266,7 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *compu
 		update.values, err = r.produce(ctx, update.task)
 	}
 	if r.lab != nil && err == nil {
-		update.metadata = safetensors.UpdateMetadata{StepCount: r.lab.StepCount, Scores: r.computeScores(ctx, round-1)}
+		update.metadata = safetensors.UpdateMetadata{StepCount: r.model.StepCount, Scores: r.computeScores(ctx, round)}
 	}
 	return update, err
 }
@@ -261,17 +297,34 @@ func (r *runner) getPublishTime(ctx context.Context, round uint64, uploadDuratio
 	return time.Now().Add(max(remaining-2*uploadDuration, remaining/8)), nil
 }
 
-func (r *runner) downloadWeights(ctx context.Context, round uint64) ([]float32, error) {
+// loadChangedFragments gives the local model the fragments that differ in the model after round, which has hashes.
+// That is one fragment, unless the trainer has started, has missed rounds, or the labs have rolled back.
+func (r *runner) loadChangedFragments(ctx context.Context, round uint64, hashes genesis.FragmentHashes) error {
+	for index, hash := range hashes.List() {
+		if r.loadedHashes[index] == hash {
+			continue
+		}
+		weights, err := r.downloadFragment(ctx, round, index)
+		if err != nil {
+			return err
+		}
+		r.model.SetFragment(index, weights)
+		r.loadedHashes[index] = hash
+	}
+	return nil
+}
+
+func (r *runner) downloadFragment(ctx context.Context, round uint64, index int) ([]float32, error) {
 	ctx, timer := startIdleTimer(ctx, r.idleTimeout)
 	defer timer.stop()
-	body, err := r.client.GetModel(ctx, round, statusTimeout)
+	body, err := r.client.GetFragment(ctx, round, index, statusTimeout)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	_, weights, err := safetensors.Read(connectionReader{timer.wrapReader(body)}, r.Recipe.ListTensors())
+	_, weights, err := safetensors.Read(connectionReader{timer.wrapReader(body)}, r.fragments[index].Tensors)
 	if err != nil {
-		return nil, fmt.Errorf("read the model of round %d: %w", round, err)
+		return nil, fmt.Errorf("read fragment %d of the model of round %d: %w", index, round, err)
 	}
 	return weights, nil
 }
@@ -291,30 +344,30 @@ func (r *runner) publishUpdate(ctx context.Context, round uint64, update *comput
 	ctx, timer := startIdleTimer(ctx, 2*r.idleTimeout) // The node encodes and stores the update before it responds.
 	defer timer.stop()
 	if r.produce == nil {
-		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(streamSyntheticUpdate(r.Recipe, r.Participant, round))))
+		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(streamSyntheticUpdate(r.getFragmentRecipe(round), r.Participant, round))))
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
-		writer.CloseWithError(safetensors.WriteUpdate(writer, r.Recipe.ListTensors(), update.values, update.metadata))
+		writer.CloseWithError(safetensors.WriteUpdate(writer, r.getFragment(round).Tensors, update.values, update.metadata))
 	}()
 	return r.client.PublishUpdate(ctx, round, timer.wrapReader(reader))
 }
 
 // reportLosses feeds the status page. A failure is only logged.
-func (r *runner) reportLosses(ctx context.Context, task Task) {
+func (r *runner) reportLosses(ctx context.Context, round uint64) {
 	reportLoss := func(round uint64, report api.LossReport) error {
 		ctx, cancel := context.WithTimeout(ctx, r.idleTimeout/6) // The next round waits for it.
 		defer cancel()
 		return r.client.ReportLoss(ctx, round, report)
 	}
-	err := reportLoss(task.Round, api.LossReport{TrainingLoss: &r.lab.TrainingLoss})
+	err := reportLoss(round, api.LossReport{TrainingLoss: &r.lab.TrainingLoss})
 	if err == nil && r.evaluator != nil {
-		loss := r.evaluator.ComputeLoss(task.Base)
-		r.Logger.Info("evaluated", "model_round", task.Round-1, "validation_loss", loss)
-		err = reportLoss(task.Round-1, api.LossReport{ValidationLoss: &loss})
+		loss := r.evaluator.ComputeLoss(r.model.GetCommonWeights())
+		r.Logger.Info("evaluated", "model_round", round-1, "validation_loss", loss)
+		err = reportLoss(round-1, api.LossReport{ValidationLoss: &loss})
 	}
 	if err != nil && ctx.Err() == nil {
-		r.Logger.Warn("could not report the loss", "round", task.Round, "error", err)
+		r.Logger.Warn("could not report the loss", "round", round, "error", err)
 	}
 }

@@ -9,9 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
+	"github.com/jinhollow/jinhollow/signing"
 )
+
+// testHashes are those of a model of one fragment.
+var testHashes = genesis.NewFragmentHashes(signing.Hash{1})
 
 func TestTrainerEndsItsStepsAtTheAdvisedTime(t *testing.T) {
 	recipe := DefaultRecipe()
@@ -32,7 +37,7 @@ func TestTrainerEndsItsStepsAtTheAdvisedTime(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
-	if err := r.trainRound(ctx, 1); err != nil || r.lab.stepCount < 1 || r.lab.stepCount >= recipe.StepCount {
+	if err := r.trainRound(ctx, 1, testHashes); err != nil || r.lab.stepCount < 1 || r.lab.stepCount >= recipe.StepCount {
 		t.Errorf("trainer took %d steps (error %v), expected 1 to %d", r.lab.stepCount, err, recipe.StepCount-1)
 	}
 }

@@ -33,7 +33,7 @@ func runWithStalledRequest(t *testing.T, stalledSuffix string, idleTimeout time.
 			<-request.Context().Done()
 		case path == "/v1/status":
 			round := finalizedRound.Load()
-			json.NewEncoder(writer).Encode(api.Status{Round: round + 1, FinalizedRound: round, Current: true, SecondsToDeadline: 1})
+			json.NewEncoder(writer).Encode(api.Status{Round: round + 1, FinalizedRound: round, Current: true, SecondsToDeadline: 1, FragmentHashes: testHashes})
 		case strings.HasPrefix(path, "/v1/models/"):
 			safetensors.Write(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
 		case strings.HasSuffix(path, "/update"):
@@ -55,7 +55,7 @@ func TestTrainerContinuesAfterUnansweredRequest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	for _, suffix := range []string{"status?round=1&wait=30000ms", "models/0?wait=30000ms", "status?round=0&wait=0ms", "update", "loss"} {
+	for _, suffix := range []string{"status?round=1&wait=30000ms", "models/0/fragments/0?wait=30000ms", "status?round=0&wait=0ms", "update", "loss"} {
 		t.Run(suffix, func(t *testing.T) {
 			t.Parallel()
 			runWithStalledRequest(t, suffix, time.Second, false)

@@ -20,7 +20,7 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 	if initialWeights == nil || h.GetConfig(1).NeedsUpgrade() {
 		return 0, nil
 	}
-	var model *reference.Model
+	var model *reference.FragmentedModel
 	for number := uint64(1); number <= h.getLastRound(); number++ {
 		input, isComplete, err := h.collectInput(number)
 		if err != nil {
@@ -30,9 +30,9 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 			return number - 1, nil
 		}
 		if model == nil {
-			model = reference.New(h.GetConfig(1).Model.Tensors, initialWeights)
+			model = reference.NewFragmented(h.GetConfig(1).Fragments(), initialWeights)
 		}
-		model.Apply(input)
+		model.Apply(number, input)
 		if expected, certified := signing.Hash(model.GetHash()), *h.rounds[number].document.ModelHash; certified != expected {
 			detail := fmt.Sprintf("the certified model is %s, but the accepted updates give %s", certified, expected)
 			return number - 1, []Violation{{PromiseEqualModels, number, detail}}

@@ -37,9 +37,11 @@ func TestRecomputeReportedModels(t *testing.T) {
 		t.Fatalf("the report has %d rounds, error %v", len(report.Rounds), err)
 	}
 	recipe := worker.BuildRecipe(s)
-	layout := codec.NewConfigLayout(&genesis.Config{Settings: s.Genesis, Model: genesis.Model{Tensors: recipe.ListTensors()}}, 1, *recomputedStripes)
-	naive := reference.New(recipe.ListTensors(), recipe.BuildInitialWeights())
+	config := &genesis.Config{Settings: s.Genesis, Model: genesis.Model{Tensors: recipe.ListTensors()}}
+	naive := reference.NewFragmented(config.Fragments(), recipe.BuildInitialWeights())
 	for _, round := range report.Rounds {
+		layout := codec.NewConfigLayout(config, round.Round, *recomputedStripes)
+		recipe.ParameterCount = layout.GetParameterCount()
 		accepted := slices.DeleteFunc(round.Decisions, func(entry history.DecisionReport) bool { return entry.Reason != "" })
 		updates := make([]reference.Update, len(accepted))
 		parallel.ForEach(len(accepted), func(index int) {
@@ -56,7 +58,7 @@ func TestRecomputeReportedModels(t *testing.T) {
 		for node := range s.CountFounders() {
 			input.Weights = append(input.Weights, genesis.Resources{Weight: s.GetNodeSettings(node).Weight}.GetWeight())
 		}
-		naive.Apply(input)
+		naive.Apply(round.Round, input)
 		if actual := naive.GetHash(); actual != round.ModelHash {
 			t.Fatalf("round %d: the naive model hash is %x, and the certified one %s", round.Round, actual, round.ModelHash)
 		}

@@ -93,7 +93,7 @@ func (l *launcher) buildPlan() (err error) {
 		return err
 	}
 	l.plan.LauncherAddress = l.listener.Addr().String()
-	l.plan.RecordedRounds = uint64(parameterLimit / (s.Labs * len(l.initial.weights)))
+	l.plan.RecordedRounds = uint64(parameterLimit * s.Genesis.GetFragmentCount() / (s.Labs * len(l.initial.weights)))
 	// Idle threads spin, which costs more than they gain once processes outnumber cores.
 	threadCount, _ := strconv.Atoi(os.Getenv("GOMAXPROCS"))
 	l.plan.ThreadCount = cmp.Or(max(threadCount, 0), min(runtime.NumCPU(), max(1, 4*runtime.NumCPU()/len(l.plan.LocalNodes))))

@@ -57,14 +57,23 @@ func (w *worker) exposeUpdates() {
 				if err := os.WriteFile(w.getObservationPath(event.Round, self)+suffix, bytes.Join(pieces, nil), 0o600); err != nil {
 					w.logger.Warn("expose the update to the adversaries", "round", event.Round, "error", err)
 				}
-				os.Remove(w.getObservationPath(event.Round-maxAgeRounds-1, self) + suffix)
+				os.Remove(w.getObservationPath(event.Round-maxAgeRounds-2*uint64(w.genesis.Settings.GetFragmentCount())+1, self) + suffix)
 			}
 		}()
 	})
 }
 
-// ReadUpdates implements attack.Observer. The updates of the open round are sealed.
-func (w *worker) ReadUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
+// fragmentObserver implements attack.Observer for the attackers of one fragment.
+type fragmentObserver struct {
+	*worker
+	fragment int
+}
+
+// ReadUpdates reads those of the fragment's last round up to round. The updates of the open round are sealed.
+func (w fragmentObserver) ReadUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
+	for round > 0 && w.genesis.FragmentIndex(round) != w.fragment {
+		round--
+	}
 	if round >= w.node.Load().GetStatus().Round {
 		return nil, nil
 	}

@@ -73,9 +73,30 @@ func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
 	return nil // The node of a removed or voting-only lab keeps running.
 }
 
-// buildAttacks returns the lab's attacks on its update, or nil if it has none.
+// buildAttacks returns the lab's attacks on its update, or nil if it has none. Each fragment has its own attackers.
 func (w *worker) buildAttacks(recipe trainer.Recipe) (trainer.Middleware, error) {
-	var middlewares []trainer.Middleware
+	var middlewares [][]trainer.Middleware
+	for index := range w.genesis.Settings.GetFragmentCount() {
+		attacks, err := w.listFragmentAttacks(recipe, index)
+		if attacks == nil {
+			return nil, err
+		}
+		middlewares = append(middlewares, attacks)
+	}
+	return func(next trainer.Producer) trainer.Producer {
+		producers := slices.Repeat([]trainer.Producer{next}, len(middlewares))
+		for index, attacks := range middlewares {
+			for _, middleware := range attacks {
+				producers[index] = middleware(producers[index])
+			}
+		}
+		return func(ctx context.Context, task trainer.Task) ([]float32, error) {
+			return producers[w.genesis.FragmentIndex(task.Round)](ctx, task)
+		}
+	}, nil
+}
+
+func (w *worker) listFragmentAttacks(recipe trainer.Recipe, fragment int) (middlewares []trainer.Middleware, _ error) {
 	if w.isRestart {
 		middlewares = append(middlewares, perturbUpdate)
 	}
@@ -86,12 +107,12 @@ func (w *worker) buildAttacks(recipe trainer.Recipe) (trainer.Middleware, error)
 		spec := attack.Spec{
 			Kind: adversary.Kind, Participant: genesis.Participant(w.Node), Seed: w.scenario.Seed, Rounds: adversary.Rounds.ContainsRound,
 			Factor: adversary.Factor, Noise: adversary.Noise, AgeRounds: int(adversary.AgeRounds),
-			Settings: w.genesis.Settings, Layout: availability.GetCodecLayout(w.genesis, 1),
-			Victims: w.listObservedLabs(&adversary), Observer: w,
+			Settings: w.genesis.Settings, Layout: availability.GetCodecLayout(w.genesis, uint64(fragment)),
+			Victims: w.listObservedLabs(&adversary), Observer: fragmentObserver{w, fragment},
 			OnAct: func(round uint64) { w.reportAttack(index, round) },
 		}
 		if attack.NeedsRealModel(spec.Kind) {
-			spec.Directions = attack.NewBuiltinDirections(recipe)
+			spec.Directions = fragmentDirections{attack.NewBuiltinDirections(recipe), w.genesis.Fragments()[fragment]}
 		}
 		middleware, err := attack.New(spec)
 		if err != nil {
@@ -99,15 +120,23 @@ func (w *worker) buildAttacks(recipe trainer.Recipe) (trainer.Middleware, error)
 		}
 		middlewares = append(middlewares, middleware)
 	}
-	if middlewares == nil {
-		return nil, nil
-	}
-	return func(producer trainer.Producer) trainer.Producer {
-		for _, middleware := range middlewares {
-			producer = middleware(producer)
-		}
-		return producer
-	}, nil
+	return middlewares, nil
+}
+
+// fragmentDirections implements attack.Directions for one fragment, from those at the lab's local weights.
+type fragmentDirections struct {
+	whole    attack.Directions
+	fragment genesis.Fragment
+}
+
+func (d fragmentDirections) FindGradient(task trainer.Task) []float32 {
+	task.Base = task.Weights
+	return trainer.GatherFragment(d.fragment, d.whole.FindGradient(task))
+}
+
+func (d fragmentDirections) FindSharpDirection(task trainer.Task) []float32 {
+	task.Base = task.Weights
+	return trainer.GatherFragment(d.fragment, d.whole.FindSharpDirection(task))
 }
 
 // perturbUpdate flips random signs in the first block. The trainers are seeded,
