@@ -35,12 +35,17 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// newBenchmarkStore returns a Store with the sealed updates of job, and the initial weights.
-func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *aggregation.Computation, weights []float32) {
-	config := testnetwork.New(labCount, 4, func(file *genesis.File) {
+// newTargetStore is newBenchmarkStore for stripes of the target size.
+func newTargetStore(b *testing.B, labCount, stripeCount int) (*Store, *aggregation.Computation, []float32) {
+	return newBenchmarkStore(b, b.TempDir(), labCount, 4, func(file *genesis.File) {
 		file.Model.Tensors[0].Shape, file.Settings.Stripes = []int{stripeCount * stripeParameterCount}, stripeCount
-	}).Config
-	disk, layout, random := must(store.NewOSFS(b.TempDir())), availability.GetCodecLayout(config, 1), rand.New(rand.NewPCG(1, 1))
+	})
+}
+
+// newBenchmarkStore returns a Store with the sealed updates of job, and weights for its fragment.
+func newBenchmarkStore(b testing.TB, directory string, labCount, fullNodeCount int, edit func(*genesis.File)) (s *Store, job *aggregation.Computation, weights []float32) {
+	config := testnetwork.New(labCount, fullNodeCount, edit).Config
+	disk, layout, random := must(store.NewOSFS(directory)), availability.GetCodecLayout(config, 1), rand.New(rand.NewPCG(1, 1))
 	weights = make([]float32, layout.GetParameterCount())
 	for index := range weights {
 		weights[index] = float32(1e-3 * random.NormFloat64())
@@ -66,16 +71,20 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 
 // BenchmarkComputePrimaryStripes aggregates the 4 stripes that one of 600 full nodes holds.
 func BenchmarkComputePrimaryStripes(b *testing.B) {
-	s, job, _ := newBenchmarkStore(b, targetLabCount, 4)
+	s, job, _ := newTargetStore(b, targetLabCount, 4)
 	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config, 1).GetUpdateSize()))
 	job.Indexes = []int{0, 1, 2, 3}
+	for b.Loop() {
+		runComputation(s, job)
+	}
+}
+
+func runComputation(s *Store, job *aggregation.Computation) {
 	inputs := make(chan func(time.Duration, aggregation.JobHandler), len(job.Indexes))
 	s.options.Post = func(input func(time.Duration, aggregation.JobHandler)) { inputs <- input }
-	for b.Loop() {
-		s.startComputation(job)
-		for range job.Indexes {
-			(<-inputs)(0, partChecker{})
-		}
+	s.startComputation(job)
+	for range job.Indexes {
+		(<-inputs)(0, partChecker{})
 	}
 }
 
@@ -88,7 +97,7 @@ func (partChecker) HandlePart(_ time.Duration, _ *aggregation.Computation, _ int
 
 // BenchmarkStepModel applies an aggregate, hashes the model and makes the aggregate durable.
 func BenchmarkStepModel(b *testing.B) {
-	s, job, weights := newBenchmarkStore(b, 4, targetStripeCount)
+	s, job, weights := newTargetStore(b, 4, targetStripeCount)
 	parts := make([][]byte, targetStripeCount)
 	for index := range parts {
 		parts[index], _ = must(s.computePart(job, aggregation.Blob{Index: uint8(index), Round: 1})).GetContents()
