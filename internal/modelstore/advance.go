@@ -59,9 +59,10 @@ func (s *Store) stepModel(base aggregation.Model, job *aggregation.Step, parts [
 	var writer sync.WaitGroup
 	var writeError error
 	writer.Go(func() {
-		// A rollback or skip of the round that was not certified may have left its checkpoint.
-		removeError := s.removeFiles(s.listFragments(Checkpoint, round)...)
-		writeError = errors.Join(removeError, s.repeatUntilDurable(func() error { return s.writeFile(newAggregateID(round), store.ConcatReader(parts...)) }))
+		writeError = s.repeatUntilDurable(func() error {
+			// A rollback or skip of the round that was not certified may have left its checkpoint.
+			return errors.Join(s.removeFiles(s.listFragments(Checkpoint, round)...), s.writeFile(newAggregateID(round), store.ConcatReader(parts...)))
+		})
 	})
 	state := s.current.take()
 	err := s.applyRound(state, round, job.Table, parts...)

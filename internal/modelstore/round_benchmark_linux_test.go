@@ -69,7 +69,9 @@ func (r *fragmentRound) run() {
 	r.measure("read", func() { must(0, s.holdFragment(s.ctx, r.base.GetCheckpoint(1), verifyAll)) })
 	must(0, s.removeFiles(id))
 	r.measure("stripes", func() { runComputation(s, r.job) })
-	r.measure("step", func() { r.base = aggregation.NewModel(0, must(s.stepModel(r.base, &aggregation.Step{Round: 1}, r.parts))) })
+	r.measure("step", func() {
+		r.base = aggregation.NewModel(0, must(s.stepModel(r.base, &aggregation.Step{Round: 1}, r.parts)))
+	})
 	r.measure("write", func() { must(s.writeCurrentFragment(r.base.GetCheckpoint(1), id)) })
 }
 
