@@ -151,7 +151,7 @@ func (c *initCommand) initDataDirectory(directory string, genesisConfig *genesis
 			return inputErrorf("--model: %w", err)
 		}
 		defer files.Close()
-		initialModel = files.NewReader()
+		initialModel = showProgress(files.NewReader(), "imported", 0)
 	}
 	recipe, err := readRecipe(c.Recipe)
 	if c.Recipe == "" {

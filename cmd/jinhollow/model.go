@@ -71,7 +71,9 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		c.Output, writeOutput = cmp.Or(c.Output, fmt.Sprintf("model-%d", *c.Round)), c.writeModelDirectory
 	}
 	var weights io.ReadCloser
+	totalBytes := 4 * int64(network.Model.ParameterCount())
 	if c.Checkpoint {
+		totalBytes *= 2
 		c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.checkpoint", *c.Round))
 		weights, err = client.Send(ctx, http.MethodGet, fmt.Sprintf("/v1/checkpoints/%d?wait=%s", *c.Round, c.Wait), nil)
 	} else {
@@ -82,7 +84,7 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer weights.Close()
-	byteCount, err := writeOutput(c.Output, weights)
+	byteCount, err := writeOutput(c.Output, showProgress(weights, "downloaded", totalBytes))
 	if err != nil {
 		return err
 	}
@@ -106,7 +108,7 @@ func writeEditedWeights(path string, weights io.Reader, edit func(exported *safe
 	if err != nil {
 		return 0, err
 	}
-	return replaceFile(path, edited)
+	return replaceFile(path, showProgress(edited, "wrote", 0))
 }
 
 type modelRecipeCommand struct {

@@ -48,5 +48,5 @@ func (c *modelPinCommand) restorePin(ctx context.Context, client *api.Client) (a
 		return api.Pins{}, inputError{err}
 	}
 	defer file.Close()
-	return client.RestorePin(ctx, *c.Round, file)
+	return client.RestorePin(ctx, *c.Round, showProgress(file, "uploaded", 0))
 }
