@@ -269,7 +269,7 @@ paths:
                     items:
                       type: object
                       additionalProperties: false
-                      required: [participant, name, weight, steps, clip_factor, reputation, effect, agreement, response]
+                      required: [participant, name, weight, steps, clip_factor, reputation, effect, agreement, response, anomaly]
                       properties:
                         participant: {$ref: "#/components/schemas/Count"}
                         name: {type: string}
@@ -280,6 +280,7 @@ paths:
                         effect: {type: [number, "null"], description: "How much the lab's update of the previous round lowered the other labs' loss. 1 is the typical magnitude."}
                         agreement: {type: [number, "null"], description: "That update's inner product with theirs. 1 is the typical magnitude."}
                         response: {type: [number, "null"], description: "The same for the changes from the updates before."}
+                        anomaly: {type: [number, "null"], description: "The evidence that it is a flip, noise, a replay or a copy. A sum of 2 over the rounds stops the credit."}
         default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/sample:
     get:

@@ -30,6 +30,8 @@ type attackMatrixCommand struct {
 	Weighted        bool             `help:"Give labs their step counts as weights, and the attackers just under a third of the weight."`
 	Overstatement   float64          `default:"1" help:"With --weighted, the factor by which the attackers overstate their compute."`
 	UpdateBits      int              `help:"The update_bits setting (default: that of a new network)."`
+	ResultBits      int              `help:"The result_bits setting (default: that of a new network)."`
+	FragmentCount   int              `default:"1" help:"The fragment_count setting. Counts of rounds then count cycles of that many."`
 	Censor          bool             `help:"Attackers endorse only forged updates."`
 	Stripes         int              `default:"30" help:"Stripe count; 30 is what a network of the target size selects."`
 	Parameters      int              `default:"20000" help:"Model size."`
@@ -42,7 +44,7 @@ func (c *attackMatrixCommand) Run(ctx context.Context) error {
 	options := matrix.Options{
 		Attacks: c.Attacks, Defenses: c.Audit, Data: c.Data, Phases: c.Phases, Seeds: c.Seeds, LabCount: c.Labs, FullNodeCount: c.FullNodes,
 		AttackerShare: c.AttackerShare, Scoring: c.Scoring, Censor: c.Censor, StripeCount: c.Stripes, ParameterCount: c.Parameters,
-		IsWeighted: c.Weighted, Overstatement: c.Overstatement, UpdateBits: c.UpdateBits,
+		IsWeighted: c.Weighted, Overstatement: c.Overstatement, UpdateBits: c.UpdateBits, ResultBits: c.ResultBits, FragmentCount: c.FragmentCount,
 		LearningRate: c.LearningRate, RoundCount: c.Rounds, WarmUpRounds: c.WarmUpRounds,
 	}
 	if len(options.Attacks) == 0 {

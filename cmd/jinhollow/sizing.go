@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
@@ -61,7 +60,7 @@ func estimateSizing(config *genesis.Config) sizing {
 	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
 	return sizing{
 		nodeMemoryBytes: nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * float64(config.Model.ParameterCount()),
-		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)+audit.EstimateDiskBytes(config)) + payloadBytes + updateBytes,
+		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)) + payloadBytes + updateBytes,
 		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
 		roundBytes:     payloadBytes + aggregateBytes,
 		updateBytes:    updateBytes, aggregateBytes: aggregateBytes,

@@ -14,32 +14,15 @@ type Reason uint8
 
 // The reasons. docs/protocol.md defines each check.
 const (
-	ReasonUnavailable Reason = iota + 1
-	ReasonMalformed
-	ReasonStaleBase
-	ReasonNormTooLarge
-	ReasonNormTooSmall
-	ReasonExactReplay
-	ReasonReplay
-	ReasonAggregateReplay
-	ReasonCopy
-	ReasonNoSignal
-	ReasonOpposed
-	reasonEcho // Only in records of protocol version 1.
-	ReasonOutlier
-	reasonPersistent // Only in records of protocol version 1.
-	ReasonUnevenStripe
-	ReasonMixture
-	ReasonSubtraction
-	ReasonPartialReplay
-	ReasonStillOutlier
+	ReasonUnavailable  Reason = 1
+	ReasonMalformed    Reason = 2
+	ReasonStaleBase    Reason = 3
+	ReasonNormTooSmall Reason = 5
+	ReasonExactReplay  Reason = 6
 )
 
-const conflictAdvice = "Check that the tokenizer, the labels and the loss function are the recipe's. " +
-	"If they are, the lab's data may differ from the majority's, and a vote can set audit.conflict_check = false."
-
-// reasonTexts holds the text of each Reason. A detail is a format whose arguments are, in order,
-// Stripe, Value, Limit, Other and OtherRound.
+// reasonTexts holds the text of each Reason. A detail is a format whose arguments are, in order, Stripe, Value and Limit.
+// The reasons without a constant occur only in the stored records of protocol versions 1 to 4.
 var reasonTexts = [...]struct{ name, detail, advice string }{
 	ReasonUnavailable: {"unavailable", "no neighbour supplied the payload in time",
 		"Publish earlier, keep the node running until the round is decided, and check its upload bandwidth."},
@@ -47,47 +30,31 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 		"Run an unmodified node of the network's version."},
 	ReasonStaleBase: {"stale_base", "the header names another base model than the previous round's",
 		"Train from the model of the previous round."},
-	ReasonNormTooLarge: {"norm_too_large", "the norm of stripe %[1]d is %.3[2]g times the reference norm, and the maximum is %.3[3]g",
-		"Train all parameters with the recipe's optimizer, and publish base minus trained weights, unedited."},
-	ReasonNormTooSmall: {"norm_too_small", "the update is zero in the audited stripes, and most other labs' updates are not",
+	ReasonNormTooSmall: {"norm_too_small", "the update is zero",
 		"Take at least one optimizer step, with a learning rate that changes the weights."},
 	ReasonExactReplay: {"exact_replay", "the values repeat an update of an earlier round",
 		"Train from the current model in every round, with a random seed or batches that depend on the round number."},
-	ReasonReplay: {"replay", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
-		"Train from the current model in every round, on new batches, and shuffle the data anew for every epoch. " +
-			"If most of the model is a vocabulary or an embedding, take about as many steps per round as the other labs."},
-	ReasonAggregateReplay: {"aggregate_replay", "the cosine to the aggregate of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
-		"Publish the result of local training, not a function of earlier models."},
-	ReasonCopy: {"copy",
-		"the cosine to participant %[4]d's update, which this round's seed prefers, is %.3[2]f, and the maximum is %.3[3]f",
-		"Use training data and a random seed that differ from the other lab's."},
-	ReasonNoSignal: {"no_signal",
-		"what is new in the update resembles other labs' updates %.3[2]g times as much as noise does, and the minimum is %.3[3]g",
-		"Train from the current model in every round, with at least the recipe's batch size, and add no noise."},
-	ReasonOpposed: {"opposed", "the alignment with the direction of training is %.3[2]f, and the minimum is %.3[3]f",
-		"If this recurs in most rounds, check the sign: publish base minus trained weights. " +
-			"Otherwise the lab's data may differ from all others', and a vote can set audit.behavior_checks = false."},
-	reasonEcho: {"echo", "the cosine to the model's recent steps is %.3[2]f, and the maximum is %.3[3]f",
-		"Publish the result of local training alone, without outer momentum or earlier aggregates."},
-	ReasonOutlier: {"outlier", "the median cosine to the other labs' updates is %.3[2]f, and the minimum is %.3[3]f",
-		conflictAdvice},
-	reasonPersistent: {"persistent", "the cosine to the lab's own recent updates is %.3[2]f, and the maximum is %.3[3]f",
-		"Check that the tokenizer and the labels are the recipe's, and use more data or fewer local steps."},
-	ReasonUnevenStripe: {"uneven_stripe",
-		"the cosine of stripe %[1]d to the outer momentum is %.3[2]f, beyond the bound of %.3[3]f that the other stripes imply",
-		"Train all parameters with the recipe's optimizer, as the other labs do, and publish the result unedited."},
-	ReasonMixture: {"mixture",
-		"other labs' earlier updates and the model explain all but %.3[2]f of the update, and the minimum is %.3[3]f",
-		"Publish the result of local training, not a function of earlier updates or models."},
-	ReasonSubtraction: {"subtraction", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the minimum is %.3[3]f",
-		"Publish the result of local training alone."},
-	ReasonPartialReplay: {"partial_replay",
-		"stripe %[1]d has a cosine of %.3[2]f to an earlier update of the lab, and other stripes have %.3[3]f",
-		"Train all parameters with the recipe's optimizer, as the other labs do, and publish the result unedited."},
-	ReasonStillOutlier: {"still_outlier",
-		"the lab was an outlier in round %[5]d, the cosine to the weights is %.3[2]f, and the maximum is %.3[3]f",
-		conflictAdvice},
+
+	4:  {"norm_too_large", retiredDetail, retiredAdvice},
+	7:  {"replay", retiredDetail, retiredAdvice},
+	8:  {"aggregate_replay", retiredDetail, retiredAdvice},
+	9:  {"copy", retiredDetail, retiredAdvice},
+	10: {"no_signal", retiredDetail, retiredAdvice},
+	11: {"opposed", retiredDetail, retiredAdvice},
+	12: {"echo", retiredDetail, retiredAdvice},
+	13: {"outlier", retiredDetail, retiredAdvice},
+	14: {"persistent", retiredDetail, retiredAdvice},
+	15: {"uneven_stripe", retiredDetail, retiredAdvice},
+	16: {"mixture", retiredDetail, retiredAdvice},
+	17: {"subtraction", retiredDetail, retiredAdvice},
+	18: {"partial_replay", retiredDetail, retiredAdvice},
+	19: {"still_outlier", retiredDetail, retiredAdvice},
 }
+
+const (
+	retiredDetail = "a check of an earlier protocol version measured %.3[2]g, and its bound was %.3[3]g"
+	retiredAdvice = "Nothing: protocol version 5 does not have this check."
+)
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }
 
@@ -107,7 +74,7 @@ func (r Reason) GetAdvice() string {
 	return reasonTexts[r].advice
 }
 
-// Refusal is the reason for refusing an update, with the measured values. Unused fields are zero.
+// Refusal is the reason for refusing an update. Only the checks of protocol versions 1 to 4 set the fields after Stripe.
 type Refusal struct {
 	Reason Reason
 	Stripe int
@@ -173,7 +140,7 @@ func (r Refusal) GetDetail() string {
 		return fmt.Sprintf("the norm of stripe %d is %.3g times the reference norm, and the minimum is %.3g", r.Stripe, r.Value, r.Limit)
 	}
 	// The final verb prints nothing; an indexed verb stops fmt from reporting unused arguments.
-	return fmt.Sprintf(reasonTexts[r.Reason].detail+"%[6]s", r.Stripe, r.Value, r.Limit, r.Other, r.OtherRound, "")
+	return fmt.Sprintf(reasonTexts[r.Reason].detail+"%[4]s", r.Stripe, r.Value, r.Limit, "")
 }
 
 func (r Refusal) String() string { return r.Reason.String() + ": " + r.GetDetail() }

@@ -23,7 +23,7 @@ func TestConsensusRecognizesTheMalformedReason(t *testing.T) {
 }
 
 func FuzzRefusal(f *testing.F) {
-	f.Add(Refusal{ReasonCopy, 3, 0.97, 0.85, 12, 7}.Encode())
+	f.Add(Refusal{9, 3, 0.97, 0.85, 12, 7}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var refusal Refusal
 		if refusal.UnmarshalBinary(data) == nil && !slices.Equal(refusal.Encode(), data) {

@@ -6,7 +6,7 @@ import (
 
 // Encode returns the verdict as a replica takes it.
 func (v Verdict) Encode() replica.Verdict {
-	encoded := replica.Verdict{Header: v.Header, Stripes: v.Stripes, IsApproved: v.IsApproved, IsProvisional: v.IsProvisional}
+	encoded := replica.Verdict{Header: v.Header, Stripes: v.Stripes, IsApproved: v.IsApproved}
 	if v.Refusal != nil {
 		encoded.Refusal = v.Refusal.Encode()
 	}

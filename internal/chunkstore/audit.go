@@ -1,9 +1,7 @@
 package chunkstore
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
@@ -15,14 +13,8 @@ import (
 // maxAuditBatch bounds the jobs whose verdicts are reported together.
 const maxAuditBatch = 32
 
-// pieceTimeout is the time without a new piece after which the audit expects none. It bounds the wait for reference
-// stripes, whose pieces a lab may withhold. A request for such a stripe restarts it, and so does every new chunk after that.
-const pieceTimeout = 3 * time.Second
-
 type auditJob struct {
 	dispersal.Audit
-	// flush, if not nil, is called instead of an audit, after the audits of its batch.
-	flush func() []audit.Verdict
 	// writeCount covers the writes of the job's pieces.
 	writeCount int64
 }
@@ -35,59 +27,7 @@ func (r *Round) queueAudits(jobs *dispersal.Jobs) {
 	for _, job := range jobs.Audits {
 		r.audits = append(r.audits, auditJob{Audit: job, writeCount: r.file.writeCount.Load()})
 	}
-	if jobs.FlushVerdicts {
-		r.audits = append(r.audits, auditJob{flush: func() []audit.Verdict { return r.auditor.FlushPieces(false) }})
-	}
-	if jobs.FinishAudit {
-		r.audits = append(r.audits, auditJob{flush: r.auditor.Flush})
-	} else if jobs.FlushAudit {
-		r.audits = append(r.audits, auditJob{flush: r.auditor.FlushApprovals})
-	}
-	if len(jobs.Audits) > 0 || jobs.FinishAudit {
-		r.restartPieceTimer()
-	}
 	r.startAuditing()
-}
-
-// restartPieceTimer requires r.mutex.
-func (r *Round) restartPieceTimer() {
-	r.pieceDeadline = time.Now().Add(pieceTimeout)
-	if r.pieceTimer == nil {
-		r.pieceTimer = time.AfterFunc(pieceTimeout, r.queueFinalFlush)
-	}
-	r.pieceTimer.Reset(pieceTimeout)
-}
-
-// requestReferenceStripes adds the auditor's new reference stripes to the results. It reports whether the round has any.
-func (r *Round) requestReferenceStripes() bool {
-	stripes := r.auditor.FindReferenceStripes()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if added := stripes &^ r.referenceStripes; added != 0 {
-		r.referenceStripes |= added
-		r.results.ReferenceStripes |= added
-		r.restartPieceTimer()
-	}
-	return r.referenceStripes != 0
-}
-
-// flushAfterTimeout is final unless pieceDeadline has moved since queueFinalFlush, or the audits before it need a reference stripe.
-func (r *Round) flushAfterTimeout() []audit.Verdict {
-	r.requestReferenceStripes()
-	r.mutex.Lock()
-	hasQueuedPieces := slices.ContainsFunc(r.audits, func(job auditJob) bool { return job.Stripes != 0 })
-	isFinal := !hasQueuedPieces && !time.Now().Before(r.pieceDeadline)
-	r.mutex.Unlock()
-	return r.auditor.FlushPieces(isFinal)
-}
-
-func (r *Round) queueFinalFlush() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.ctx.Err() == nil {
-		r.audits = append(r.audits, auditJob{flush: r.flushAfterTimeout})
-		r.startAuditing()
-	}
 }
 
 // startAuditing requires r.mutex.
@@ -125,30 +65,12 @@ func (r *Round) auditBatch(batch []auditJob) {
 	syncError := make(chan error)
 	go func() { syncError <- r.syncWrites(writeCount) }()
 	verdicts := make([][]audit.Verdict, len(batch))
-	parallel.ForEach(len(batch), func(index int) {
-		if batch[index].flush == nil {
-			verdicts[index] = r.auditPieces(&batch[index].Audit)
-		}
-	})
-	var completed []dispersal.Audit
-	for _, job := range batch {
-		if job.flush != nil {
-			verdicts = append(verdicts, job.flush())
-		} else {
-			completed = append(completed, job.Audit)
-		}
-	}
-	// Jobs.FlushVerdicts does not follow the pieces of a reference stripe.
-	if r.requestReferenceStripes() {
-		verdicts = append(verdicts, r.auditor.FlushPieces(false))
-	}
-	var saveError error
-	if slices.ContainsFunc(slices.Concat(verdicts...), func(verdict audit.Verdict) bool { return verdict.IsApproved }) {
-		saveError = r.auditor.SaveDigests()
-	}
-	if r.reportFailure(cmp.Or(<-syncError, saveError)) == nil {
+	parallel.ForEach(len(batch), func(index int) { verdicts[index] = r.auditPieces(&batch[index].Audit) })
+	if r.reportFailure(<-syncError) == nil {
 		r.addResults(func(results *Results) {
-			results.Audits = append(results.Audits, completed...)
+			for _, job := range batch {
+				results.Audits = append(results.Audits, job.Audit)
+			}
 			results.Verdicts = append(results.Verdicts, slices.Concat(verdicts...)...)
 		})
 	}

@@ -12,12 +12,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -35,11 +33,6 @@ var (
 type Auditor interface {
 	AddHeader(certificate.Header) []audit.Verdict
 	AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict
-	FlushPieces(isFinal bool) []audit.Verdict
-	FindReferenceStripes() availability.StripeSet
-	FlushApprovals() []audit.Verdict
-	Flush() []audit.Verdict
-	SaveDigests() error
 }
 
 // Options configures a Store.
@@ -76,8 +69,6 @@ type Results struct {
 	// Audits are the completed jobs, without the stripes that were damaged. The pieces of Verdicts are durable.
 	Audits   []dispersal.Audit
 	Verdicts []audit.Verdict
-	// ReferenceStripes is the argument of dispersal.Round.AddReferenceStripes, if it is not empty.
-	ReferenceStripes availability.StripeSet
 	// Err is the first disk failure. No verdict follows it.
 	Err error
 }
@@ -108,12 +99,7 @@ type Round struct {
 	uploads    map[genesis.Participant][]update.SegmentID
 	audits     []auditJob
 	isAuditing bool
-	// pieceTimer expires at pieceDeadline. It is nil before the first audit is queued.
-	pieceTimer    *time.Timer
-	pieceDeadline time.Time
-	// referenceStripes is the union of all Results.ReferenceStripes.
-	referenceStripes availability.StripeSet
-	results          Results
+	results    Results
 }
 
 // OpenRound opens a round, with the chunks that an earlier process stored for it, and deletes the files of earlier rounds.

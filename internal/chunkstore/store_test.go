@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -30,11 +29,6 @@ const stripeCount = 2
 type endorser struct{}
 
 func (endorser) AddHeader(certificate.Header) []audit.Verdict { return nil }
-func (endorser) FlushPieces(bool) []audit.Verdict             { return nil }
-func (endorser) FindReferenceStripes() availability.StripeSet { return 0 }
-func (endorser) FlushApprovals() []audit.Verdict              { return nil }
-func (endorser) SaveDigests() error                           { return nil }
-func (endorser) Flush() []audit.Verdict                       { return nil }
 func (endorser) AddPiece(header certificate.Header, stripe int, _ []byte) []audit.Verdict {
 	return []audit.Verdict{{Header: header, Stripes: 1 << stripe}}
 }
@@ -110,36 +104,6 @@ func (f *fixture) readPiece(stripe, start, end int) ([]byte, error) {
 	data := make([]byte, end-start)
 	_, err = reader.ReadAt(data, int64(start))
 	return data, err
-}
-
-// finalRefuser refuses an update at the final FlushPieces.
-type finalRefuser struct{ endorser }
-
-func (finalRefuser) FlushPieces(isFinal bool) []audit.Verdict {
-	if !isFinal {
-		return nil
-	}
-	return []audit.Verdict{{Refusal: &audit.Refusal{Reason: audit.ReasonUnevenStripe}}}
-}
-
-func TestAuditExpectsPiecesUntilNoneHasArrivedForTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, memoryfs.New(), 1, 10_000)
-		f.auditor = finalRefuser{}
-		f.require(f.receive(f.payload.Frames...))
-		for range 3 {
-			f.runAudit()
-			f.Execute(&dispersal.Jobs{FlushVerdicts: true})
-			time.Sleep(pieceTimeout - time.Millisecond)
-			if verdicts := f.TakeResults().Verdicts; len(verdicts) > 0 {
-				t.Fatalf("the verdicts before the timeout are %+v, expected none", verdicts)
-			}
-		}
-		time.Sleep(2 * time.Millisecond)
-		if verdicts := f.TakeResults().Verdicts; len(verdicts) != 1 {
-			t.Errorf("the verdicts after the timeout are %+v, expected one refusal", verdicts)
-		}
-	})
 }
 
 func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {

@@ -119,9 +119,6 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulByte
 	}
 	if len(frames) == 0 || r.storeFrames(frames, roots) == nil {
 		r.addResults(func(results *Results) {
-			if len(frames) > 0 && r.referenceStripes != 0 {
-				r.restartPieceTimer()
-			}
 			if len(frames) > 0 || len(results.Arrivals) < maxQueuedSegments {
 				results.Arrivals = append(results.Arrivals, arrivals...)
 			}

@@ -121,6 +121,20 @@ func (l Layout) GetTotalBlockCount() int { return l.blockCount }
 // has too few blocks to reach that stripe.
 func (l Layout) GetBlockCount(stripe int) int { return l.countBlocksBefore(stripe, l.blockCount) }
 
+// BlockRange is the blocks of a stripe from Start up to, but excluding, End.
+type BlockRange struct{ Start, End int }
+
+// ListTrainedBlocks returns the range of each trained tensor that has a block in stripe.
+func (l Layout) ListTrainedBlocks(stripe int) (ranges []BlockRange) {
+	for _, tensor := range l.tensors {
+		blocks := BlockRange{l.countBlocksBefore(stripe, tensor.firstBlock), l.countBlocksBefore(stripe, tensor.endBlock)}
+		if tensor.Kind == genesis.Trained && blocks.Start < blocks.End {
+			ranges = append(ranges, blocks)
+		}
+	}
+	return ranges
+}
+
 // countBlocksBefore returns the number of a stripe's blocks whose global index is below end.
 func (l Layout) countBlocksBefore(stripe, end int) int {
 	return (end + l.StripeCount - 1 - stripe) / l.StripeCount

@@ -35,8 +35,10 @@ const (
 	Agreement
 	// Response is the inner product of the two labs' changes from their previous updates.
 	Response
+	// Anomaly is the evidence in the certified aggregates that the update is no result of training.
+	Anomaly
 	// ScoreKindCount is the number of bytes of Trailer.Scores per member.
-	ScoreKindCount = 3
+	ScoreKindCount = 4
 )
 
 // GetScore returns one score of a trailer from ReadTrailer.

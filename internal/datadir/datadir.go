@@ -16,7 +16,6 @@ var entries = []string{
 	"archive",        // Certificates, transitions and evidence, never pruned (package chain).
 	"models",         // Checkpoints and aggregates (package modelstore).
 	"payloads",       // The pieces of the open round (package chunkstore).
-	"audit",          // Sketches and digests of earlier updates (package audit).
 	"explanations",   // Endorsements and refusals of recent rounds (package explain).
 	"addresses",      // Signed address records (package addressbook).
 	"proposals",      // Pending changes and their approvals (package proposals).

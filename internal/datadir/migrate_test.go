@@ -22,7 +22,7 @@ var (
 	networkID = signing.Hash{1}
 	record    = signer.Record{NetworkID: networkID, Mode: signer.ModeActive, Participant: new(genesis.Participant(2)), AbstainThrough: 7}
 	// keptFiles are in the directories of all formats.
-	keptFiles = map[string]string{"wal/20": "events", "archive/bans": "bans", "models/pinned-8": "checkpoint", "audit/state": "samples"}
+	keptFiles = map[string]string{"wal/20": "events", "archive/bans": "bans", "models/pinned-8": "checkpoint"}
 )
 
 func formatRecordWithoutChecksum(version int) string {
@@ -83,7 +83,7 @@ func TestMigrationSurvivesAPowerLossOrAnErrorAtEveryWrite(t *testing.T) {
 	for release, files := range map[string]map[string]string{
 		"0.2.0": {"signer.json": formatRecordWithoutChecksum(1), "audit/digests.log": ""},
 		"0.3.0": {"signer.json": formatRecordWithoutChecksum(2), "audit/digests.log": "", "audit/averaged.log": ""},
-		"0.4.0": {"signer.json": string(record.Encode()), "audit/digests.log": "", "audit/digests.log.unreadable-1": ""},
+		"0.4.0": {"signer.json": string(record.Encode()), "audit/digests.log": "", "audit/state": "samples"},
 	} {
 		t.Run(release, func(t *testing.T) {
 			original, random := createDirectory(t, addKeptFiles(files)), rand.New(rand.NewPCG(1, 1))

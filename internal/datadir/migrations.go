@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"regexp"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -15,7 +14,7 @@ import (
 // runs again if the FORMAT file is lost, so it must leave a directory of any later format as it is.
 var migrations = []func(fileSystem store.FS, networkID signing.Hash) error{
 	addSignerChecksum,
-	removeDigestLogs,
+	removeAuditHistory,
 }
 
 // addSignerChecksum rewrites the signer record of a release before 0.4.0. It also refuses the directory of another
@@ -44,24 +43,11 @@ func addSignerChecksum(fileSystem store.FS, networkID signing.Hash) error {
 	return store.WriteFileAtomic(fileSystem, name, data)
 }
 
-// digestLogPattern matches the logs that the audit kept up to protocol version 4, with their temporary and retained copies.
-var digestLogPattern = regexp.MustCompile(`^(digests|averaged)\.log`)
-
-// removeDigestLogs deletes those logs. The fingerprints in the certified tables still identify the replay of an earlier update.
-func removeDigestLogs(fileSystem store.FS, _ signing.Hash) error {
-	const directory = "audit"
-	names, err := fileSystem.ReadDir(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+// removeAuditHistory deletes the samples, sketches and digests that the audit kept up to protocol version 4. The fingerprints
+// in the certified tables still identify the replay of an earlier update.
+func removeAuditHistory(fileSystem store.FS, _ signing.Hash) error {
+	if err := fileSystem.RemoveAll("audit"); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if digestLogPattern.MatchString(name) {
-			if err := fileSystem.RemoveAll(directory + "/" + name); err != nil {
-				return err
-			}
-		}
-	}
-	return fileSystem.SyncDirectory(directory)
+	return fileSystem.SyncDirectory(".")
 }

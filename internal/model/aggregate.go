@@ -62,6 +62,9 @@ type stripeJob struct {
 	meanWeights []int
 	seed        signing.Hash
 	sample      sample
+	// signatureSize and signaturePositions are the results of countSignatureBytes and listSignaturePositions.
+	signatureSize      int
+	signaturePositions []int
 	// sampledBlocks holds the sample of each piece in turn.
 	sampledBlocks []sampledBlock
 	kernelInput
@@ -141,6 +144,7 @@ func (j *stripeJob) aggregateBlocks(standings certificate.Standings) ([]uint64, 
 	j.updateStandings(standings)
 	j.prepareClipping()
 	j.prepareSample()
+	j.signatureSize, j.signaturePositions = j.countSignatureBytes(j.stripe), j.listSignaturePositions(j.stripe)
 	blockCount := j.Layout.GetBlockCount(j.stripe)
 	tileBlocks := codec.GroupBlocks * min(tileBytes/j.Layout.GroupBytes()/len(j.pieces), maxTileGroups)
 	var (
@@ -219,6 +223,7 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 		if err != nil {
 			return err
 		}
+		j.putSignature(j.pieces[index].Participant, row, start, end)
 		reduceScales(row[:extensionOffset], groupBytes, j.codeReductions[index])
 	}
 	cursor, blocks := j.Layout.NewBlockCursor(), j.result[j.locateResultBlock(j.stripe, start):]

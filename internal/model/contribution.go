@@ -15,7 +15,7 @@ import (
 // Pieces are statistically alike, so one stripe stands for the update. The first two fields are zero for a lab without a share
 // in the step, and all are in a round without a step. Before version 5 a record has only those two.
 //
-//	| step count u32 | 1 + scale code reduction u8 | reputation u8 | harm u8 | effect u8 | agreement u8 | response u8 |
+//	| step count u32 | 1 + scale code reduction u8 | reputation u8 | harm u8 | effect u8 | agreement u8 | response u8 | anomaly u8 |
 const (
 	reductionOffset = 4
 	standingOffset  = 5
@@ -36,6 +36,8 @@ type Contribution struct {
 	Effect    *float64 `json:"effect"`
 	Agreement *float64 `json:"agreement"`
 	Response  *float64 `json:"response"`
+	// Anomaly is their evidence that it is no result of training, or nil. A sum of 2 over the rounds stops the credit.
+	Anomaly *float64 `json:"anomaly"`
 }
 
 func (r Rules) getRecordSize() int {
@@ -104,7 +106,7 @@ func (r Rules) ReadContributions(aggregate io.ReaderAt) ([]Contribution, error) 
 			scores := record[scoresOffset:]
 			contribution.Reputation = float64(record[standingOffset]) / certificate.FullReputation
 			contribution.Effect, contribution.Agreement = Score(scores[codec.Effect]).toRatio(), Score(scores[codec.Agreement]).toRatio()
-			contribution.Response = Score(scores[codec.Response]).toRatio()
+			contribution.Response, contribution.Anomaly = Score(scores[codec.Response]).toRatio(), Score(scores[codec.Anomaly]).toRatio()
 		}
 		contributions = append(contributions, contribution)
 	}

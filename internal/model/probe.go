@@ -26,6 +26,8 @@ const maxSteadyCost = 4
 //     step of the model in a similar way, and a flipped update in the opposite way.
 type Scorer struct {
 	current, previous ScoredRound
+	// signatures holds those of current, of previous and of the earlier rounds.
+	signatures []Signatures
 	// blocks holds those of both samples, in parameter order.
 	blocks []probedBlock
 	// offsets maps the Start of each of blocks to its index in a vector such as Probe.Before.
@@ -44,9 +46,11 @@ type ScoredRound struct {
 // The zero value gives no effects.
 type Probe struct{ Before, After []float32 }
 
-// NewScorer takes a round, and the last earlier one that took a step. Either may be empty.
-func NewScorer(current, previous ScoredRound) *Scorer {
+// NewScorer takes a round, and the last earlier one of its fragment that took a step. Either may be empty. earlier holds the
+// signatures of the fragment's rounds before previous, newest first.
+func NewScorer(current, previous ScoredRound, earlier ...Signatures) *Scorer {
 	s := &Scorer{current: current, previous: previous, offsets: map[int]int{}}
+	s.signatures = append([]Signatures{current.signatures, previous.signatures}, earlier...)
 	if current.IsEmpty() {
 		return s
 	}
@@ -83,6 +87,15 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	}
 	before, after, change := s.sketchVector(probe.Before), s.sketchVector(probe.After), s.sketchVector(s.computeOwnChange())
 	own := s.current.decodeSketch(self)
+	// The sample differs in each round, so its middle block selects other peers.
+	var signs comparison
+	if !s.current.IsEmpty() {
+		signs = compareSignatures(s.current.roster, s.signatures, s.current.blocks[len(s.current.blocks)/2].index)
+	}
+	steadiness := map[int]float64{}
+	for _, lab := range signs.changes {
+		steadiness[lab.participant] = clamp(5*(1-signs.getChangeRatio(lab)), 0, 1)
+	}
 	var others []genesis.Participant
 	var weights []int
 	var values [codec.ScoreKindCount][]float64
@@ -105,13 +118,20 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	}
 	limit := maxSteadyCost * findTypicalMagnitude(values[codec.Effect], weights)
 	for index, steadyCost := range steadyCosts {
-		values[codec.Effect][index] += min(steadyCost, limit)
+		share, isKnown := steadiness[int(others[index])]
+		if !isKnown {
+			share = 1
+		}
+		values[codec.Effect][index] += share * min(steadyCost, limit)
 	}
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
 	for kind := range values {
 		for index, typical := 0, findTypicalMagnitude(values[kind], weights); typical > 0 && index < len(others); index++ {
 			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[kind][index] / typical))
 		}
+	}
+	for index, lab := range signs.changes {
+		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(signs.computeAnomaly(index)))
 	}
 	return scores, nil
 }

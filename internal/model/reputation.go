@@ -14,10 +14,14 @@ import (
 // Each update carries its lab's scores of the other labs' updates of the previous round (probe.go). This file turns them
 // into standings, in integers. journal/reputation.md has the measurements behind each constant.
 const (
-	// reputationRecovery is what a reputation regains per round.
+	// reputationRecovery is what a reputation regains per cycle of the fragments.
 	reputationRecovery = 8
 	// maxCutoff is so far above any deficit that its factors are nearly full.
 	maxCutoff = 1 << 24
+
+	// Harm above maxFreeHarm bounds the reputation, down to minHarmedReputation. With no weight at all, the model would never
+	// learn an honest lab's data again, and its scores would not recover.
+	maxFreeHarm, minHarmedReputation = 64, 24
 
 	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
 	// mostly noise, and minTolerance once that is a whole unit.
@@ -123,12 +127,23 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster), j.computeHarms(bounds)
 	for participant := range j.Roster {
 		standing := previous.Get(genesis.Participant(participant))
-		reputation := min(int(standing.Reputation)+reputationRecovery, certificate.FullReputation) * factors[participant] / certificate.FullReputation
+		if harms[participant] < 0 {
+			harms[participant] = -j.spreadOverCycle(-harms[participant])
+		}
+		harm := min(max(int(standing.Harm)+harms[participant], 0), math.MaxUint8)
+		reputation := min(int(standing.Reputation)+j.spreadOverCycle(reputationRecovery), certificate.FullReputation) * factors[participant] / certificate.FullReputation
+		reputation = min(reputation, max(certificate.FullReputation-2*(harm-maxFreeHarm), minHarmedReputation))
 		// A reputation of 0 for all accepted updates would leave no mean.
 		standing.Reputation = uint8(max(reputation, 1))
-		standing.Harm = uint8(min(max(int(standing.Harm)+harms[participant], 0), math.MaxUint8))
+		standing.Harm = uint8(harm)
 		j.standings = append(j.standings, standing)
 	}
+}
+
+// spreadOverCycle returns one round's part of a recovery. Otherwise honest updates of the other fragments would offset the poison in one.
+func (r Rules) spreadOverCycle(recovery int) int {
+	fragmentCount := max(r.FragmentCount, 1)
+	return (recovery + fragmentCount - 1) / fragmentCount
 }
 
 // findMedian returns the decoded score of the typical lab, or 0.
@@ -158,7 +173,11 @@ func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int
 			responseShortfall = min(typicalResponse, 0) - response.decode()
 		}
 		excess := max(computeExcess(effectShortfall, typicalEffect), computeExcess(responseShortfall, typicalResponse))
-		harms[participant] = min(max(excess, -unitScore), unitScore) / scorePerHarm
+		excess = min(max(excess, -unitScore), unitScore)
+		if anomaly := bounds[codec.Anomaly].low[participant]; anomaly != 0 {
+			excess = max(excess, anomaly.decode())
+		}
+		harms[participant] = excess / scorePerHarm
 	}
 	return harms
 }

@@ -38,10 +38,16 @@ func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []
 	return ScoredRound{must(n.rules.ReadSketches(aggregate)), updates[0]}
 }
 
+// ratios holds one lab's scores by kind, as multiples of the typical magnitude.
+type ratios = [codec.ScoreKindCount]float64
+
 // buildScores gives the last lastCount of labCount labs the scores in last, and the others those in others.
-func buildScores(labCount, lastCount int, others, last [3]float64) []byte {
-	encode := func(ratios [3]float64) []byte {
-		return []byte{byte(encodeScore(ratios[0])), byte(encodeScore(ratios[1])), byte(encodeScore(ratios[2]))}
+func buildScores(labCount, lastCount int, others, last ratios) []byte {
+	encode := func(values ratios) (scores []byte) {
+		for _, value := range values {
+			scores = append(scores, byte(encodeScore(value)))
+		}
+		return scores
 	}
 	return slices.Concat(slices.Repeat(encode(others), labCount-lastCount), slices.Repeat(encode(last), lastCount))
 }
@@ -54,10 +60,11 @@ func TestFalseScoresCostNoCreditWhereScoresAreNoise(t *testing.T) {
 	for round := range 50 {
 		n.runRound(vectors, func(lab int) (scores []byte) {
 			if lab >= honestCount {
-				return buildScores(labCount, 1, [3]float64{60, 60, 60}, [3]float64{-60, 60, -60})
+				return buildScores(labCount, 1, ratios{60, 60, 60, -60}, ratios{-60, 60, -60, 60})
 			}
-			for range codec.ScoreKindCount * labCount {
-				scores = append(scores, byte(encodeScore(1.5*random.NormFloat64())))
+			for range labCount {
+				noise := ratios{1.5 * random.NormFloat64(), 1.5 * random.NormFloat64(), 1.5 * random.NormFloat64(), -0.4}
+				scores = append(scores, buildScores(1, 0, noise, noise)...)
 			}
 			return scores
 		})
@@ -68,20 +75,21 @@ func TestFalseScoresCostNoCreditWhereScoresAreNoise(t *testing.T) {
 }
 
 func TestStandingsFollowTheScores(t *testing.T) {
-	typical, flipped, otherData, worst := [3]float64{1, 1, 1}, [3]float64{-1, -1, -1}, [3]float64{0, -1, 0}, [3]float64{-60, 60, -60}
+	typical, flipped, otherData, worst := ratios{1, 1, 1, -0.4}, ratios{-1, -1, -1}, ratios{0, -1, 0}, ratios{-60, 60, -60, 60}
 	for name, test := range map[string]struct {
 		// The last lastCount labs get the scores last from the first scorerCount labs, and give framing to the others.
 		labCount, lastCount, scorerCount int
-		last                             [3]float64
+		last                             ratios
 		isFraming                        bool
 		hasWeight, isPaid                bool
 	}{
 		"a third flips its signs":           {10, 3, 7, flipped, true, false, false},
-		"a third ascends and omits scores":  {10, 3, 7, [3]float64{-0.5, 1, 1}, false, false, false},
-		"one lab of 100 flips its signs":    {100, 1, 99, flipped, true, true, false},
-		"only the response shows a flip":    {10, 3, 7, [3]float64{0, -1, -1}, true, true, false},
+		"a third ascends and omits scores":  {10, 3, 7, ratios{-0.5, 1, 1}, false, false, false},
+		"one lab of 100 flips its signs":    {100, 1, 99, flipped, true, false, false},
+		"only the anomaly shows an attack":  {100, 1, 99, ratios{1, 1, 1, 1}, true, false, false},
+		"only the response shows a flip":    {10, 3, 7, ratios{0, -1, -1}, true, false, false},
 		"a third has other data":            {10, 3, 7, otherData, false, true, true},
-		"one lab takes few steps":           {10, 1, 9, [3]float64{0.1, 0.1}, false, true, true},
+		"one lab takes few steps":           {10, 1, 9, ratios{0.1, 0.1}, false, true, true},
 		"half of the labs score":            {10, 3, 5, flipped, false, false, false},
 		"a third alone cannot lower scores": {10, 3, 3, worst, false, true, true},
 		"nor can it with few other scorers": {10, 3, 1, typical, true, true, true},
@@ -105,7 +113,7 @@ func TestStandingsFollowTheScores(t *testing.T) {
 		if list := n.standings.List(); len(list) > 0 && int(list[0].Participant) < honestCount {
 			t.Errorf("%s: an honest lab has the standing %+v", name, list[0])
 		}
-		for range certificate.FullReputation/reputationRecovery + 1 {
+		for range certificate.FullReputation/reputationRecovery + 8 {
 			n.runRound(vectors, func(int) []byte { return nil })
 		}
 		if n.standings != "" {
@@ -116,7 +124,7 @@ func TestStandingsFollowTheScores(t *testing.T) {
 
 func TestScoresOfARoundReweightItsOwnStep(t *testing.T) {
 	n, vectors := newScoredNetwork(4, weightedParameterCount, 3), generateLabVectors(1e-3, 1e-3, 1e-3, 1e-3)
-	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, [3]float64{1, 1}, [3]float64{-60, 0}) })
+	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, ratios{1, 1}, ratios{-60, 0}) })
 	state := newVectorState(make([]float32, weightedParameterCount))
 	must(0, state.Apply(n.results, newPlainStep(4)))
 	for lab, expected := range []float64{1.0 / 3, 1.0 / 3, 1.0 / 3, 0} {
@@ -130,10 +138,16 @@ func TestScoresOfARoundReweightItsOwnStep(t *testing.T) {
 func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 	const parameterCount = 600_000
 	random, n := rand.New(rand.NewPCG(3, 4)), newScoredNetwork(7, parameterCount, 5)
+	ownData := generateValues(random, parameterCount, 9e-4)
 	runRound := func(gradient []float32, factors ...float32) ScoredRound {
 		var vectors [][]float32
-		for _, factor := range factors {
+		for lab, factor := range factors {
 			vector := generateValues(random, parameterCount, 1e-3)
+			if lab == 5 {
+				for index, value := range ownData {
+					vector[index] = 0.45*vector[index] + value
+				}
+			}
 			for index, value := range gradient {
 				vector[index] += factor * value
 			}

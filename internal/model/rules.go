@@ -55,6 +55,8 @@ type Rules struct {
 	ResultBits int
 	// ScaledStep is genesis.Settings.ScaledStep.
 	ScaledStep bool
+	// FragmentCount is genesis.Settings.FragmentCount. 0 counts as 1.
+	FragmentCount int
 	// IgnoresScores is the negation of genesis.AuditSettings.BehaviorChecks.
 	IgnoresScores bool
 }
@@ -71,6 +73,7 @@ func newRulesWithoutLayout(config *genesis.Config) Rules {
 	return Rules{
 		ProtocolVersion: settings.ProtocolVersion, Roster: NewRoster(config), ResultBits: settings.ResultBits,
 		ScaledStep: settings.ScaledStep && settings.Has(genesis.RuleWeights), IgnoresScores: !settings.Audit.BehaviorChecks,
+		FragmentCount: settings.GetFragmentCount(),
 	}
 }
 

@@ -36,12 +36,13 @@ func (r Rules) countSketchBlocks(stripe int) int {
 	return min((updateBlocks+r.Layout.StripeCount-1)/r.Layout.StripeCount, r.countSampleGroups(stripe)*codec.GroupBlocks)
 }
 
-// countSketchBytes returns the size of the section that ends a result: the seed of its sample, and a sketch for each member.
+// countSketchBytes returns the size of the section that ends a result: the seed of its sample, a sketch for each member, and a
+// signature for each.
 func (r Rules) countSketchBytes(stripe int) int {
 	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) {
 		return 0
 	}
-	return len(signing.Hash{}) + len(r.Roster)*r.countSketchBlocks(stripe)*resultBlockSize
+	return len(signing.Hash{}) + len(r.Roster)*(r.countSketchBlocks(stripe)*resultBlockSize+r.countSignatureBytes(stripe))
 }
 
 // sample is the groups of a stripe that its sketches cover, in ascending order.

@@ -226,23 +226,6 @@ func (s *State) GetWeights() []float32 {
 	return weights
 }
 
-// DecodeWeights writes the weights of one block of a codec.Layout. Padding and averaged tensors give zeros.
-func (s *State) DecodeWeights(block int, values *[codec.BlockSize]float32) {
-	s.decodeBlock(weightsSection, block, values)
-}
-
-// DecodeMomentum is DecodeWeights for the outer momentum.
-func (s *State) DecodeMomentum(block int, values *[codec.BlockSize]float32) {
-	s.decodeBlock(momentumSection, block, values)
-}
-
-func (s *State) decodeBlock(vector section, block int, values *[codec.BlockSize]float32) {
-	clear(values[:])
-	if span := s.layout.NewBlockCursor().GetSpan(block); span.Kind == genesis.Trained {
-		s.decodeRange(vector, span.Start, values[:span.End-span.Start])
-	}
-}
-
 // getLegacyState requires version 1.
 func (s *State) getLegacyState() legacy.State {
 	return legacy.State{Data: s.data, ParameterCount: s.GetParameterCount()}

@@ -93,7 +93,7 @@ func TestContributionsReportStepsAndClipping(t *testing.T) {
 		config := newWeightedConfig([]int{weight, 1, 1, 1, 1}, false)
 		aggregate, _ := runWeightedRound(t, config, vectors...)
 		actual := must(NewRules(config, 1, 3).ReadContributions(bytes.NewReader(aggregate)))
-		expected := []Contribution{{0, weight, 100, expectedFactor, 1, nil, nil, nil}, {1, 1, 101, 1, 1, nil, nil, nil}, {2, 1, 102, 1, 1, nil, nil, nil}, {3, 1, 103, 1, 1, nil, nil, nil}}
+		expected := []Contribution{{0, weight, 100, expectedFactor, 1, nil, nil, nil, nil}, {1, 1, 101, 1, 1, nil, nil, nil, nil}, {2, 1, 102, 1, 1, nil, nil, nil, nil}, {3, 1, 103, 1, 1, nil, nil, nil, nil}}
 		if len(actual) != 4 || !slices.Equal(actual[1:], expected[1:]) || math.Abs(actual[0].ClipFactor/expectedFactor-1) > 0.1 {
 			t.Errorf("contributions are %v, expected %v", actual, expected)
 		}

@@ -74,10 +74,6 @@ func (l *loop) takeChunkResults() {
 	for _, job := range results.Audits {
 		l.replica.HandleAudit(now, job.Header.Participant, job.Stripes)
 	}
-	if results.ReferenceStripes != 0 {
-		l.node.logger.Debug("the audit needs reference stripes", "round", chunks.Round, "stripes", results.ReferenceStripes)
-		l.replica.AddReferenceStripes(now, results.ReferenceStripes)
-	}
 	for _, chunk := range results.Damaged {
 		l.node.logger.Warn("a stored chunk is damaged", "round", chunks.Round, "participant", chunk.Participant, "chunk", chunk.Index)
 		l.replica.HandleDamage(now, chunk)
@@ -85,8 +81,7 @@ func (l *loop) takeChunkResults() {
 	l.checkOwnPayload(chunks, results.Damaged)
 	for _, verdict := range results.Verdicts {
 		if verdict.Refusal != nil {
-			l.node.logger.Debug("update refused", "round", chunks.Round, "participant", verdict.Header.Participant, "refusal", verdict.Refusal,
-				"is_provisional", verdict.IsProvisional)
+			l.node.logger.Debug("update refused", "round", chunks.Round, "participant", verdict.Header.Participant, "refusal", verdict.Refusal)
 		}
 		l.replica.HandleVerdict(now, verdict.Encode())
 	}

@@ -75,7 +75,6 @@ func (l *loop) close() (err error) {
 		err = n.host.Close()
 	}
 	n.goroutines.Wait()
-	l.storage.closeAuditor()
 	return errors.Join(err, n.closeStores())
 }
 

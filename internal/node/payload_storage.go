@@ -7,28 +7,19 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
-	"github.com/jinhollow/jinhollow/signing"
 )
-
-const auditDirectory = "audit"
 
 func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica.PayloadContents, err error) {
 	n, networkID := s.node, options.Config.NetworkID
-	var auditRound *audit.Round
 	var auditor chunkstore.Auditor
 	if options.Config.IsFull(options.Self) {
-		if auditRound, err = s.openAuditRound(options); err != nil {
-			return contents, err
-		}
-	}
-	if auditRound != nil {
-		auditor = n.options.Factory.NewAuditor(auditRound)
+		auditor = n.options.Factory.NewAuditor(s.openAuditRound(options))
 	}
 	chunks, err := n.chunks.OpenRound(update.Format{Geometry: options.Geometry, NetworkID: networkID, Round: options.Round}, auditor)
 	if err != nil {
 		return contents, err
 	}
-	s.chunks, s.auditRound, contents.Stored = chunks, auditRound, chunks.ListStored()
+	s.chunks, contents.Stored = chunks, chunks.ListStored()
 	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull && options.Config.AcceptsUpdates() {
 		stripes := options.AuditStripes | options.Layout.GetPrimaryStripes(creator)
 		chunks.Reserve(len(options.Config.Members) * stripes.Count() * options.Geometry.GetSegmentsPerPiece())
@@ -42,55 +33,21 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 	return contents, nil
 }
 
-// openAuditRound returns nil for a round that opens again after it has replaced its base model. Its table is then decided.
-func (s *storage) openAuditRound(options replica.PayloadOptions) (*audit.Round, error) {
-	base, release := s.node.models.Acquire(options.Round - 1)
-	if base == nil {
-		return nil, nil
-	}
-	defer release()
-	if err := s.openAuditor(); err != nil {
-		return nil, err
-	}
-	var rollbackRound uint64
-	// A certificate that the archive has to fetch again must not keep the node out of the round.
-	if rollbacks, _ := s.node.ListRollbacks(); len(rollbacks) > 0 {
-		rollbackRound = rollbacks[len(rollbacks)-1].AgreedRound
-	}
-	return s.auditor.OpenRound(audit.RoundOptions{
-		Config: options.Config, Round: options.Round, Base: base, BaseHash: options.BaseModelHash, Seed: options.Seed,
-		AuditStripes: options.AuditStripes, RollbackRound: rollbackRound,
-	}), nil
-}
-
-func (s *storage) ClosePayloads(finalizedTable certificate.Table) error {
-	chunks, auditRound := machine.Take(&s.chunks), machine.Take(&s.auditRound)
-	if err := chunks.Close(finalizedTable != nil); err != nil || auditRound == nil || finalizedTable == nil {
-		return err
-	}
-	return auditRound.Close(finalizedTable)
-}
-
-func (s *storage) openAuditor() (err error) {
+func (s *storage) openAuditRound(options replica.PayloadOptions) *audit.Round {
 	if n := s.node; s.auditor == nil {
-		secret := n.options.Key.DeriveSecret(signing.NewMessage("audit-seed", n.options.Genesis.NetworkID))
-		s.auditor, err = audit.Open(audit.Options{
-			FS: n.options.FS, Directory: auditDirectory, Secret: secret, Logger: n.logger,
+		s.auditor = audit.New(audit.Options{
+			Logger: n.logger, IsUnapplied: n.chain.IsUnapplied,
 			GetTable: func(round uint64) (certificate.Table, error) {
 				decision, err := n.chain.GetArchive().GetDecision(round)
 				return decision.Table, err
 			},
-			IsUnapplied: n.chain.IsUnapplied,
 		})
 	}
-	return err
+	return s.auditor.OpenRound(audit.RoundOptions{
+		Config: options.Config, Round: options.Round, BaseHash: options.BaseModelHash, AuditStripes: options.AuditStripes,
+	})
 }
 
-// closeAuditor keeps the history in memory, which has the rounds that a failed disk lacks.
-func (s *storage) closeAuditor() {
-	if auditor := s.auditor; auditor != nil {
-		if err := auditor.Close(); err != nil {
-			s.node.logger.Warn("close the audit history", "error", err)
-		}
-	}
+func (s *storage) ClosePayloads(finalizedTable certificate.Table) error {
+	return machine.Take(&s.chunks).Close(finalizedTable != nil)
 }

@@ -31,11 +31,10 @@ var errDataLost = errors.New("the data directory was emptied or replaced while t
 type storage struct {
 	sharedStore
 	signerState replica.SignerState
-	// auditor is opened by the first round of a full node.
+	// auditor is created by the first round of a full node.
 	auditor *audit.Auditor
-	// chunks and auditRound are those of the open payloads, or nil.
-	chunks     *chunkstore.Round
-	auditRound *audit.Round
+	// chunks are those of the open payloads, or nil.
+	chunks *chunkstore.Round
 	// hasUnsavedRecords says that the last SaveNewRecords failed, so the next one stores and returns all records.
 	hasUnsavedRecords bool
 	// hasUnloadedRecords says that the archive lacked rounds at the start, so stored records may belong to a later config.
@@ -147,7 +146,6 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 }
 
 func (s *storage) Reopen() error {
-	s.closeAuditor()
 	if err := s.checkSignerRecord(); err != nil {
 		return err
 	}

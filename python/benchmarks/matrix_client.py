@@ -18,6 +18,8 @@ Tensors = dict[str, torch.Tensor]
 @dataclass(frozen=True)
 class RoundResult:
     weights: Tensors
+    # With fragments, the weights from which each lab that was present trains on.
+    local_weights: dict[int, Tensors]
     # Indexes of labs.
     accepted: set[int]
     paid: set[int]
@@ -54,6 +56,7 @@ class Network(ExitStack):
         super().__init__()
         self.honest_count = labs - round(attacker_share * labs)
         self._lab_count, self._attack, self._first_attack_round, self._round = labs, attack, first_attack_round, 1
+        self.fragment_count = int(str((settings or {}).get("fragment_count", 1)))
         self._directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self._model_path = self._directory / "model.safetensors"
         self._model_path.write_bytes(initial_model.read_bytes())
@@ -80,7 +83,7 @@ class Network(ExitStack):
 
     def flips_labels(self, lab: int) -> bool:
         """Return whether `lab` must train on flipped labels in the next round."""
-        is_attacking = lab >= self.honest_count and self._round >= self._first_attack_round
+        is_attacking = lab >= self.honest_count and self._round > (self._first_attack_round - 1) * self.fragment_count
         return is_attacking and self._attack.startswith("label_flip")
 
     def run_round(
@@ -95,9 +98,10 @@ class Network(ExitStack):
         `direction` is the gradient for the ascents, and the sharp direction for `curvature`.
         """
         labs = range(self._lab_count)
+        update_paths = [self._save_tensors(f"update-{lab}", updates.get(lab)) for lab in labs]
         self._send_request(
             {
-                "updates": [self._save_tensors(f"update-{lab}", updates.get(lab)) for lab in labs],
+                "updates": update_paths,
                 "gradients": [self._save_tensors(f"gradient-{lab}", (gradients or {}).get(lab)) for lab in labs],
                 "direction": self._save_tensors("direction", direction),
             }
@@ -109,6 +113,7 @@ class Network(ExitStack):
         self._round += 1
         return RoundResult(
             weights=load(self._model_path.read_bytes()),
+            local_weights={lab: load(Path(update_paths[lab]).read_bytes()) for lab in updates if self.fragment_count > 1},
             accepted={lab for lab, outcome in outcomes.items() if outcome["accepted"]},
             paid={lab for lab, outcome in outcomes.items() if outcome["paid"]},
             contributions=[outcome["contribution"] for outcome in outcomes.values() if "contribution" in outcome],

@@ -236,22 +236,33 @@ class Labs:
         self._evaluator = model.float().eval()
         self.initial_weights = {name: tensor.clone() for name, tensor in get_shared_tensors(case, model).items()}
 
-    def train_round(self, round_number: int, base: Tensors, label_flippers: set[int]) -> dict[int, Tensors]:
-        """Return the updates of the labs that are present, by lab index."""
+    def train_round(
+        self,
+        round_number: int,
+        base: Tensors,
+        label_flippers: set[int],
+        local_weights: dict[int, Tensors] | None = None,
+        fragment_count: int = 1,
+    ) -> dict[int, Tensors]:
+        """Return the updates of the labs that are present, by lab index.
+
+        With fragments, `round_number` is that of the cycle, and each lab takes a part of its steps from its `local_weights`.
+        """
         base = {name: tensor.to(self._device) for name, tensor in base.items()}
         step_counts = {
-            index: self._count_steps(index, round_number)
+            index: max(self._count_steps(index, round_number) // fragment_count, 1)
             for index in range(len(self._batches))
             if self._case.is_present(index, round_number)
         }
         if self._stack:
+            assert fragment_count == 1, "a stack of labs shares one base model"
             steps = {
                 index: self._batches[index].draw_steps(step_count, flips_labels=index in label_flippers)
                 for index, step_count in step_counts.items()
             }
             return self._stack.train_round(base, steps)
         futures = {
-            index: self._pool.submit(self._labs[index].train_round, base, count, flips_labels=index in label_flippers)
+            index: self._pool.submit(self._labs[index].train_round, (local_weights or {}).get(index, base), count, flips_labels=index in label_flippers)
             for index, count in step_counts.items()
         }
         return {index: future.result() for index, future in futures.items()}

@@ -115,13 +115,23 @@ def run_jinhollow(
     settings = {"outer_rate": run.outer_rate, "outer_momentum": run.outer_momentum, **settings}
     network_options.setdefault("weights", labs.weights)
 
+    local_weights: dict[int, Tensors] = {}
+
+    def run_cycle(cycle: int, base: Tensors) -> Tensors:
+        for _ in range(network.fragment_count):
+            base = run_round(cycle, base)
+        return base
+
     def run_round(round_number: int, base: Tensors) -> Tensors:
-        updates = labs.train_round(round_number, base, set(filter(network.flips_labels, range(run.lab_count))))
+        nonlocal local_weights
+        label_flippers = set(filter(network.flips_labels, range(run.lab_count)))
+        updates = labs.train_round(round_number, base, label_flippers, local_weights, network.fragment_count)
         if record_directory:
             for index, update in updates.items():
                 save_file(update, record_directory / f"{round_number}-{index}.safetensors")
         direction = labs.find_direction(network_options.get("attack", ""), round_number, base)
         decided = network.run_round(updates, labs.get_gradients(), direction)
+        local_weights = decided.local_weights
         result.published_counts.update(updates.keys())
         result.accepted_counts.update(decided.accepted)
         result.paid_counts.update(decided.paid)
@@ -138,4 +148,4 @@ def run_jinhollow(
         model_path.parent.mkdir(parents=True, exist_ok=True)
         save_file(labs.initial_weights, model_path)
         with Network(model_path, labs=run.lab_count, seed=run.seed, settings=settings, **network_options) as network:
-            return train_rounds(run, labs, result, run_round)
+            return train_rounds(run, labs, result, run_cycle)

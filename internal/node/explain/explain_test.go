@@ -15,7 +15,7 @@ import (
 
 func makeExplanation() consensus.Explanation {
 	refuse := func(participant genesis.Participant, value float32) consensus.Refuser {
-		return consensus.Refuser{Participant: participant, Reason: audit.Refusal{Reason: audit.ReasonNormTooLarge, Stripe: 2, Value: value, Limit: 5}.Encode()}
+		return consensus.Refuser{Participant: participant, Reason: audit.Refusal{Reason: 4, Stripe: 2, Value: value, Limit: 5}.Encode()}
 	}
 	return consensus.Explanation{
 		Headers: make([]certificate.Header, 1), IsTimely: true, Shortfall: 0b1101,
@@ -32,9 +32,9 @@ func TestReportOfRejectedUpdate(t *testing.T) {
 	const expected = `Round 3, participant 7 ("lab-7"): excluded as rejected: at least one of its stripes had too few endorsements.
 Endorsed, at least in part, by 3 of 10 full nodes (0-1,9).
 Stripes without enough endorsements (0,2-3).
-Refused as norm_too_large by 3 (3-4,6): the norm of stripe 2 is 50 times the reference norm, and the maximum is 5.
+Refused as norm_too_large by 3 (3-4,6): a check of an earlier protocol version measured 50, and its bound was 5.
 Refused as unknown by 1 (2): the refusal could not be decoded.
-What to change: Train all parameters with the recipe's optimizer, and publish base minus trained weights, unedited.
+What to change: Nothing: protocol version 5 does not have this check.
 The endorsements and refusals are full node 4's record and are not certified.`
 	if report.Summary != expected {
 		t.Errorf("summary is\n%s\nexpected\n%s", report.Summary, expected)
@@ -49,7 +49,7 @@ func TestReportOfEndorsedUpdateBlamesNoStripe(t *testing.T) {
 		config := testnetwork.New(9, 6).Config
 		record := Record{HasHeader: true, IsTimely: true, Endorsers: config.FullNodes}
 		if refuserCount > 0 {
-			record.Refusals = []RefusalGroup{{audit.Refusal{Reason: audit.ReasonNormTooLarge, Value: 50, Limit: 32}, config.FullNodes[:refuserCount]}}
+			record.Refusals = []RefusalGroup{{audit.Refusal{Reason: 4, Value: 50, Limit: 32}, config.FullNodes[:refuserCount]}}
 		}
 		report := BuildReport(Input{Config: config, Round: 5, Participant: 8, Value: &certificate.Value{Kind: certificate.Rejected}, Record: &record})
 		if !strings.Contains(report.Summary, expected) {
@@ -64,14 +64,14 @@ func TestReportOfDuplicateBlamesNeitherApprovalsNorTheDeadline(t *testing.T) {
 		t.Fatal(err)
 	}
 	report := BuildReport(Input{Config: testnetwork.New(4, 4).Config, Round: 1, Value: &certificate.Value{Kind: certificate.Rejected}, Record: &record})
-	if expected := "it has the values of another lab's accepted update"; !strings.Contains(report.Summary, expected) || report.Advice != audit.ReasonCopy.GetAdvice() {
+	if expected := "it has the values of another lab's accepted update"; !strings.Contains(report.Summary, expected) || report.Advice != useOwnData {
 		t.Errorf("summary is %q, expected it to contain %q and the advice for a copy", report.Summary, expected)
 	}
 }
 
 func TestReportOfSmallNormKeepsTheStoredRatio(t *testing.T) {
 	for refusal, expected := range map[audit.Refusal]string{
-		{Reason: audit.ReasonNormTooSmall}: "the update is zero in the audited stripes, and most other labs' updates are not.\nWhat to change: Take at least one",
+		{Reason: audit.ReasonNormTooSmall}: "the update is zero.\nWhat to change: Take at least one",
 		// Release 0.2.0 stored this refusal.
 		{Reason: audit.ReasonNormTooSmall, Stripe: 2, Value: 0.01, Limit: 0.05}: "stripe 2 is 0.01 times the reference norm, and the minimum is 0.05.\nWhat to change: Train all",
 	} {

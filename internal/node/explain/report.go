@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/ledger"
 )
 
@@ -131,6 +130,8 @@ func describeShortage(input Input) string {
 	return "excluded as rejected: it had too few approvals or endorsements"
 }
 
+const useOwnData = "Use training data and a random seed that differ from the other lab's."
+
 func describeOutcome(input Input) (outcome, advice string) {
 	const publishEarlier = "Publish before the round's deadline, and keep the node connected until the round is decided."
 	const useOneNode = "Run exactly one node with the lab's key, and never copy its data directory. GET /v1/evidence has the proof."
@@ -170,7 +171,7 @@ func describeOutcome(input Input) (outcome, advice string) {
 	case !record.IsTimely:
 		return "excluded as rejected: its header came after the deadline", publishEarlier
 	case record.IsDuplicate && !isRefusedAfterEndorsement(input):
-		return "excluded as rejected: it has the values of another lab's accepted update, which this round's seed prefers", audit.ReasonCopy.GetAdvice()
+		return "excluded as rejected: it has the values of another lab's accepted update, which this round's seed prefers", useOwnData
 	case len(record.Refusals) > 0 && record.Refusals[0].Median.GetAdvice() != "":
 		return describeShortage(input), record.Refusals[0].Median.GetAdvice()
 	}

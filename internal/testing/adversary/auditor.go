@@ -24,14 +24,6 @@ func (a auditor) AddPiece(header certificate.Header, stripe int, piece []byte) [
 	return a.alterVerdicts(a.Auditor.AddPiece(header, stripe, piece))
 }
 
-func (a auditor) FlushPieces(isFinal bool) []audit.Verdict {
-	return a.alterVerdicts(a.Auditor.FlushPieces(isFinal))
-}
-
-func (a auditor) FlushApprovals() []audit.Verdict { return a.alterVerdicts(a.Auditor.FlushApprovals()) }
-
-func (a auditor) Flush() []audit.Verdict { return a.alterVerdicts(a.Auditor.Flush()) }
-
 func (a auditor) alterVerdicts(verdicts []audit.Verdict) (altered []audit.Verdict) {
 	for _, verdict := range verdicts {
 		altered = append(altered, a.factory.AlterVerdict(verdict))
@@ -52,7 +44,7 @@ func (f *Factory) AlterVerdict(verdict audit.Verdict) audit.Verdict {
 	}
 	if !f.censors(header.Round, header.Participant) {
 		if verdict.IsApproved && f.drawFalseRefusal(header) {
-			verdict.IsApproved, verdict.Refusal = false, &audit.Refusal{Reason: audit.ReasonNoSignal}
+			verdict.IsApproved, verdict.Refusal = false, &audit.Refusal{Reason: audit.ReasonExactReplay}
 		}
 		return verdict
 	}

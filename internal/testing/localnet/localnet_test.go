@@ -119,12 +119,12 @@ func TestShortScenarios(t *testing.T) {
 
 func TestDefaultRunLearnsAndExcludesCheaters(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.NewDefault(scenario.Overrides{Rounds: new(uint64(4)), Settings: map[string]any{"round_period": "1m"}})
+	s, err := scenario.NewDefault(scenario.Overrides{Rounds: new(uint64(6)), Settings: map[string]any{"round_period": "1m"}})
 	report := runAndCheck(t.Context(), t, newOptions(t, s, err))
-	if len(report.Rounds) != 4 || report.RecomputedRounds != 4 {
-		t.Fatalf("the report has %d rounds, %d of them recomputed; expected 4", len(report.Rounds), report.RecomputedRounds)
+	if len(report.Rounds) != 6 || report.RecomputedRounds != 6 {
+		t.Fatalf("the report has %d rounds, %d of them recomputed; expected 6", len(report.Rounds), report.RecomputedRounds)
 	}
-	first, last := report.Rounds[0], report.Rounds[3]
+	first, last := report.Rounds[0], report.Rounds[5]
 	if *last.ValidationLoss >= *first.ValidationLoss {
 		t.Errorf("the loss went from %v to %v", *first.ValidationLoss, *last.ValidationLoss)
 	}
@@ -132,8 +132,8 @@ func TestDefaultRunLearnsAndExcludesCheaters(t *testing.T) {
 	for _, decision := range last.Decisions {
 		reasons = append(reasons, decision.Reason)
 	}
-	if expected := []string{"", "", "", "", "", "", "", "rejected", "rejected", "banned"}; !slices.Equal(reasons, expected) {
-		t.Errorf("the reasons in round 4 are %q, expected %q", reasons, expected)
+	if expected := []string{"", "", "", "", "", "", "", "", "rejected", "banned"}; !slices.Equal(reasons, expected) || last.Standings.Get(7).IsPaid() {
+		t.Errorf("round 6 has the reasons %q and the standings %v, expected %q and no credit for lab 7", reasons, last.Standings.List(), expected)
 	}
 }
 

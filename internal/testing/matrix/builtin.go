@@ -33,17 +33,18 @@ const (
 type snapshot struct {
 	recipe trainer.Recipe
 	labs   []*trainer.Lab
-	round  uint64       // The last completed round.
-	state  *model.State // Nil at round 0.
+	round  uint64         // The last completed round.
+	states []*model.State // By fragment. Nil at round 0.
 }
 
 // builtinRun is a run whose labs train the built-in model.
 type builtinRun struct {
 	*run
-	labs []*trainer.Lab
+	labs      []*trainer.Lab
+	batchSize int
 }
 
-// planLabs returns each lab's steps per round, and its weight if o.IsWeighted.
+// planLabs returns each lab's steps per cycle, and its weight if o.IsWeighted.
 func (o Options) planLabs() (stepCounts, weights []int) {
 	for index := range o.LabCount {
 		stepCounts = append(stepCounts, int(math.Round(minStepCount*math.Pow(4, float64(index%stepLevels)/(stepLevels-1)))))
@@ -74,7 +75,7 @@ func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 	stepCounts, _ := options.planLabs()
 	parallel.ForEach(options.LabCount, func(index int) {
 		labRecipe := recipe
-		labRecipe.StepCount = stepCounts[index]
+		labRecipe.StepCount = max(stepCounts[index]/options.getFragmentCount(), 1)
 		start.labs[index] = trainer.NewLab(labRecipe, genesis.Participant(index))
 		// An attacker with the compute of several average labs also has their data. Otherwise it would harm the model by overfitting alone.
 		for extra := 1; stepCounts[index] > maxStepCount && extra < stepCounts[index]*options.LabCount/weighted.Sum(stepCounts); extra++ {
@@ -84,10 +85,13 @@ func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 	return start, nil
 }
 
-func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uint64) (*builtinRun, error) {
-	settings := map[string]any{"stripes": options.StripeCount}
+func (s *snapshot) startRun(options Options, testCase Case, firstAttackCycle uint64) (*builtinRun, error) {
+	settings := map[string]any{"stripes": options.StripeCount, "fragment_count": options.getFragmentCount()}
 	if options.UpdateBits != 0 {
 		settings["update_bits"] = options.UpdateBits
+	}
+	if options.ResultBits != 0 {
+		settings["result_bits"] = options.ResultBits
 	}
 	_, weights := options.planLabs()
 	attackRun, err := newRun(networkOptions{
@@ -95,16 +99,17 @@ func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uin
 		FullNodeCount: options.FullNodeCount, AttackerCount: options.countAttackers(), Censor: options.Censor,
 		Defense: testCase.Defense, Settings: settings, LabWeights: weights,
 		Scoring: options.Scoring, Directions: attack.NewBuiltinDirections(s.recipe),
-	}, testCase.Attack, firstAttackRound)
+	}, testCase.Attack, firstAttackCycle)
 	if err != nil {
 		return nil, err
 	}
-	r := &builtinRun{run: attackRun}
+	r := &builtinRun{run: attackRun, batchSize: s.recipe.BatchSize}
 	for _, lab := range s.labs {
 		r.labs = append(r.labs, lab.Clone())
 	}
-	if s.state != nil {
-		r.round, r.state = s.round, s.state.Clone()
+	r.round = s.round
+	for index, state := range s.states {
+		r.fragments[index].state = state.Clone()
 	}
 	return r, nil
 }
@@ -112,11 +117,12 @@ func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uin
 // trainRound advances the run by one round.
 func (r *builtinRun) trainRound(ctx context.Context) ([]outcome, error) {
 	batchEdits := map[string]func([]trainer.Example){"label_flip": attack.FlipLabels, "backdoor": attack.PoisonBatch}
-	kinds, base := r.listKinds(), r.state.GetWeights()
+	kinds := r.listKinds()
 	updates, errs := make([][]float32, len(r.labs)), make([]error, len(r.labs))
 	parallel.ForEach(len(r.labs), func(lab int) {
+		base := r.getLocalWeights(lab)
 		updates[lab], errs[lab] = r.labs[lab].Train(ctx, trainer.Task{Round: r.round + 1, Base: base, EditBatch: batchEdits[kinds[lab]]})
-		r.gradients[lab] = r.labs[lab].Gradients
+		r.recordGradient(lab, r.labs[lab].ComputeGradient(base, r.round+1, r.batchSize))
 	})
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
@@ -127,18 +133,23 @@ func (r *builtinRun) trainRound(ctx context.Context) ([]outcome, error) {
 // warmUp returns the state after all labs have trained honestly for options.WarmUpRounds.
 func warmUp(ctx context.Context, options Options, start *snapshot) (*snapshot, error) {
 	r, err := start.startRun(options, Case{Attack: AttackNone, Defense: DefenseOff}, 0)
-	for err == nil && r.round < uint64(options.WarmUpRounds) {
+	for err == nil && r.round < uint64(options.WarmUpRounds*options.getFragmentCount()) {
 		_, err = r.trainRound(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &snapshot{recipe: start.recipe, labs: r.labs, round: r.round, state: r.state}, nil
+	warm := &snapshot{recipe: start.recipe, labs: r.labs, round: r.round}
+	for _, f := range r.fragments {
+		warm.states = append(warm.states, f.state)
+	}
+	return warm, nil
 }
 
 // runCase measures everything but Result.ExcessLoss.
 func runCase(ctx context.Context, options Options, start *snapshot, testCase Case) (Result, error) {
-	result := Result{Case: testCase, FirstRound: start.round + 1, HonestRefusals: map[string]int{}, ForgedRefusals: map[string]int{}}
+	fragmentCount := options.getFragmentCount()
+	result := Result{Case: testCase, FirstRound: start.round/uint64(fragmentCount) + 1, HonestRefusals: map[string]int{}, ForgedRefusals: map[string]int{}}
 	if testCase.Phase == PhaseLate {
 		result.FirstRound += recordRounds
 	}
@@ -153,13 +164,15 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 		if err != nil {
 			return result, err
 		}
-		if r.round < result.FirstRound {
+		if r.getCycle(r.round) < result.FirstRound {
 			continue
 		}
-		result.Losses = append(result.Losses, evaluator.ComputeLoss(r.state.GetWeights()))
+		if r.round%uint64(fragmentCount) == 0 {
+			result.Losses = append(result.Losses, evaluator.ComputeLoss(r.getWeights()))
+		}
 		result.Contributions = append(result.Contributions, r.contributions)
 		for lab, outcome := range outcomes {
-			isJudged := r.isForged[lab] && len(result.Losses) > unjudgedRounds
+			isJudged := r.isForged[lab] && r.getCycle(r.round) >= result.FirstRound+unjudgedRounds
 			if isJudged {
 				judgedCount++
 			}
@@ -185,10 +198,10 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 	}
 	result.ForgedAccepted /= float64(max(result.ForgedCount, 1))
 	result.ForgedPaid /= float64(max(judgedCount, 1))
-	result.WorstLabPaid = slices.Min(paidCounts) / float64(options.RoundCount)
-	result.HonestAccepted = computeMean(acceptedCounts) / float64(options.RoundCount)
-	result.WorstLabAccepted = slices.Min(acceptedCounts) / float64(options.RoundCount)
-	result.BackdoorLoss = evaluator.ComputeEditedLoss(r.state.GetWeights(), attack.InsertBackdoor)
+	result.WorstLabPaid = slices.Min(paidCounts) / float64(len(result.Contributions))
+	result.HonestAccepted = computeMean(acceptedCounts) / float64(len(result.Contributions))
+	result.WorstLabAccepted = slices.Min(acceptedCounts) / float64(len(result.Contributions))
+	result.BackdoorLoss = evaluator.ComputeEditedLoss(r.getWeights(), attack.InsertBackdoor)
 	return result, nil
 }
 

@@ -2,8 +2,6 @@ package matrix
 
 import (
 	"cmp"
-	"errors"
-	"math/rand/v2"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -21,7 +19,7 @@ type roundAudit struct {
 }
 
 // decideRound audits the submissions and returns the decision table.
-func (n *network) decideRound(submissions []*submission) (certificate.Table, error) {
+func (n *network) decideRound(submissions []*submission) certificate.Table {
 	a := &roundAudit{
 		network: n, holders: n.buildHolderLayout(),
 		rounds: make([]*audit.Round, len(n.auditors)), submissions: make([]*submission, n.options.LabCount),
@@ -29,48 +27,29 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 	for _, update := range submissions {
 		a.submissions[update.header.Participant] = update
 	}
-	parallel.ForEach(len(a.rounds), func(node int) { a.auditPrimaryStripes(node, submissions) })
+	parallel.ForEach(len(a.rounds), func(node int) { a.auditForApprovals(node, submissions) })
 
 	table := make(certificate.Table, n.options.LabCount)
 	var accepted []certificate.Header
-	// A substitute's verdict depends on the pieces that it has received before, so the order is fixed.
 	for _, update := range submissions {
 		table[update.header.Participant].Kind = certificate.Rejected
 		if a.isAccepted(update) {
 			accepted = append(accepted, update.header)
 		}
 	}
-	certificate.RoundContext{Config: n.config, Round: n.round, Seed: n.state.GetHash()}.SetAccepts(table, accepted)
-	errs := make([]error, len(a.rounds))
-	parallel.ForEach(len(a.rounds), func(node int) { errs[node] = a.rounds[node].Close(table) })
-	return table, errors.Join(errs...)
+	certificate.RoundContext{Config: n.config, Round: n.round, Seed: n.getBaseHash(n.round)}.SetAccepts(table, accepted)
+	return table
 }
 
-// auditPrimaryStripes gives a node the pieces that it fetches of every update, in its own order of the updates.
-func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
+// auditForApprovals gives a node the pieces of its audit stripes.
+func (a *roundAudit) auditForApprovals(node int, submissions []*submission) {
 	auditStripes := a.holders.GetAuditStripes(genesis.Creator(node))
-	a.rounds[node] = a.auditors[node].OpenRound(audit.RoundOptions{
-		Config: a.config, Round: a.round, Seed: a.state.GetHash(), Base: a.state, BaseHash: a.state.GetHash(), AuditStripes: auditStripes,
-	})
-	for _, index := range rand.New(rand.NewPCG(a.round, uint64(node))).Perm(len(submissions)) {
-		update := submissions[index]
-		a.recordVerdicts(node, a.rounds[node].AddHeader(update.header))
+	a.rounds[node] = a.auditors[node].OpenRound(audit.RoundOptions{Config: a.config, Round: a.round, BaseHash: a.getBaseHash(a.round), AuditStripes: auditStripes})
+	for _, update := range submissions {
 		for stripe := range auditStripes.All() {
-			a.addPiece(node, update, stripe)
+			a.auditPiece(node, update, stripe)
 		}
 	}
-	// With drawn holders, in even rounds the nodes approve by their audit stripe alone, before their primary stripes arrive.
-	// In odd rounds they endorse those before they have judged the update. Each order favors some attacks.
-	if a.round%2 == 0 {
-		a.recordVerdicts(node, a.rounds[node].Flush())
-	}
-	for stripe := range (a.holders.GetPrimaryStripes(genesis.Creator(node)) &^ auditStripes).All() {
-		for _, update := range submissions {
-			a.addPiece(node, update, stripe)
-		}
-	}
-	a.recordVerdicts(node, a.rounds[node].Flush())
-	a.recordVerdicts(node, a.rounds[node].FlushPieces(true))
 }
 
 func (a *roundAudit) recordVerdicts(node int, verdicts []audit.Verdict) {
@@ -82,19 +61,10 @@ func (a *roundAudit) recordVerdicts(node int, verdicts []audit.Verdict) {
 	}
 }
 
-// addPiece gives a node a piece on which it has no verdict yet, and reports whether it did.
-func (a *roundAudit) addPiece(node int, update *submission, stripe int) bool {
-	isNeeded := update.verdicts[node].Refusal == nil && !update.verdicts[node].Stripes.Contains(stripe)
-	if isNeeded {
-		a.recordVerdicts(node, a.rounds[node].AddPiece(update.header, stripe, update.pieces[stripe]))
-	}
-	return isNeeded
-}
-
-// auditPiece reports whether an honest node endorses a piece. As a substitute holder it gets that stripe of this update alone.
+// auditPiece reports whether an honest node endorses a piece.
 func (a *roundAudit) auditPiece(node int, update *submission, stripe int) bool {
-	if a.addPiece(node, update, stripe) {
-		a.recordVerdicts(node, a.rounds[node].FlushPieces(true))
+	if update.verdicts[node].Refusal == nil && !update.verdicts[node].Stripes.Contains(stripe) {
+		a.recordVerdicts(node, a.rounds[node].AddPiece(update.header, stripe, update.pieces[stripe]))
 	}
 	return update.verdicts[node].Stripes.Contains(stripe)
 }
@@ -103,7 +73,7 @@ func (a *roundAudit) auditPiece(node int, update *submission, stripe int) bool {
 // endorsement, at any depth: no time limit works against an attacker.
 func (a *roundAudit) isAccepted(update *submission) bool {
 	if a.options.Defense == DefenseOff {
-		_, err := a.layout.Decode(update.pieces)
+		_, err := a.getFragment(a.round).layout.Decode(update.pieces)
 		return err == nil
 	}
 	attackersAgree, approvalCount := update.isForged || !a.options.Censor, 0

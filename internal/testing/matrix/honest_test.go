@@ -40,7 +40,7 @@ func TestEmbeddingWithWeightDecayIsAccepted(t *testing.T) {
 			for round := 1; round <= 3; round++ {
 				var updates [][]float32
 				for range labCount {
-					update := slices.Clone(r.state.GetWeights())
+					update := slices.Clone(r.getWeights())
 					for index := range update {
 						update[index] *= 1e-4
 					}
@@ -78,7 +78,7 @@ func TestLoneLanguageKeepsItsShareOfTheStep(t *testing.T) {
 			t.Fatal(err)
 		}
 		var product, squareSum float32
-		for index, weight := range r.state.GetWeights() {
+		for index, weight := range r.getWeights() {
 			product, squareSum = product-weight*updates[0][index], squareSum+updates[0][index]*updates[0][index]
 		}
 		if share := labCount * product / squareSum; share < 0.9 {

@@ -37,7 +37,10 @@ type Options struct {
 	// StripeCount is the genesis setting: 0 selects the default.
 	StripeCount int `json:"stripes"`
 	// UpdateBits is the genesis setting: 0 selects the default.
-	UpdateBits     int     `json:"update_bits"`
+	UpdateBits int `json:"update_bits"`
+	// ResultBits and FragmentCount are likewise. With fragments, all counts of rounds count cycles, and a lab spreads its steps over each.
+	ResultBits     int     `json:"result_bits"`
+	FragmentCount  int     `json:"fragment_count"`
 	ParameterCount int     `json:"parameters"`
 	LearningRate   float64 `json:"learning_rate"`
 	// RoundCount is the length of an attack, and WarmUpRounds that of the training before PhaseLate.
@@ -46,6 +49,8 @@ type Options struct {
 }
 
 func (o Options) countAttackers() int { return int(math.Round(o.AttackerShare * float64(o.LabCount))) }
+
+func (o Options) getFragmentCount() int { return max(o.FragmentCount, 1) }
 
 // Validate reports the first invalid option.
 func (o Options) Validate() error {

@@ -11,10 +11,7 @@ import (
 )
 
 var testOptions = Options{
-	Attacks: []string{
-		"sign_flip", "noise", "replay:noise=1", "replay_aggregate:noise=1", "copy", "preempt", "stripe_poison", "stale_base",
-		"mix", "partial_replay", "oppose:factor=1",
-	},
+	Attacks:  []string{"replay", "replay:age=3", "zero", "malformed", "stale_base"},
 	Defenses: []Defense{DefenseFull}, Data: []Data{DataNonIID}, Phases: []Phase{PhaseEarly}, Seeds: []uint64{7},
 	LabCount: 16, AttackerShare: 0.25, Censor: true, StripeCount: 6, ParameterCount: 15_000, LearningRate: 0.003, RoundCount: 12,
 }
@@ -28,32 +25,12 @@ func runMatrix(t *testing.T, options Options) *Report {
 	return report
 }
 
-func TestAuditExcludesAttackersAndKeepsHonestLabs(t *testing.T) {
+func TestExactChecksExcludeAttackersAndKeepHonestLabs(t *testing.T) {
 	for _, result := range runMatrix(t, testOptions).Results[1:] {
-		// The behavior checks need one round of history, and a prediction of a victim's update is only a replay.
-		maxAccepted := map[string]float64{
-			"sign_flip": 0.2, "noise": 0.2, "replay:noise=1": 0.2, "replay_aggregate:noise=1": 0.2, "preempt": 0.2,
-		}[result.Attack]
-		if result.ForgedCount == 0 || result.ForgedAccepted > maxAccepted || result.HonestAccepted < 0.99 {
-			t.Errorf("%s: %.2f of %d forged updates accepted (maximum %.2f), and %.3f of the honest ones; refusals of those: %v",
-				result.Attack, result.ForgedAccepted, result.ForgedCount, maxAccepted, result.HonestAccepted, result.HonestRefusals)
+		if result.ForgedCount == 0 || result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
+			t.Errorf("%s: %.2f of %d forged updates accepted, and %.3f of the honest ones; refusals of those: %v",
+				result.Attack, result.ForgedAccepted, result.ForgedCount, result.HonestAccepted, result.HonestRefusals)
 		}
-	}
-}
-
-func TestLabelFlippersAreExcludedOnceTheyConflict(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.AttackerShare, options.Phases, options.WarmUpRounds = []string{"label_flip"}, 0.3, []Phase{PhaseLate}, 20
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.5 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
-	}
-}
-
-func TestLabelFlippersWithAThirdOfTheWeightAreExcludedOnceTheyConflict(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.Censor, options.IsWeighted, options.Overstatement, options.RoundCount = []string{"label_flip"}, false, true, 1, 26
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.7 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
 	}
 }
 
@@ -62,15 +39,6 @@ func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	options.Attacks = []string{"scale:factor=1000"}
 	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted < 0.9 || result.ExcessLoss > 0.01 || result.WorstLabPaid < 1 {
 		t.Errorf("%.2f of the scaled updates are accepted, at %.3f nats, and %.2f of the worst lab's are paid", result.ForgedAccepted, result.ExcessLoss, result.WorstLabPaid)
-	}
-}
-
-func TestScaledSignFlipIsNotTakenAsRareData(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.Seeds, options.Censor = []string{"sign_flip:factor=4"}, []uint64{3}, false
-	options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount, options.RoundCount = 7, 0.29, 30, 20_000, 14
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
 	}
 }
 
@@ -94,15 +62,6 @@ func TestSubtlePoisonIsNotPaid(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestManyLightAttackersDoNotDiluteTheSignalOfHonestLabs(t *testing.T) {
-	options := testOptions
-	options.Attacks, options.Data, options.Censor, options.IsWeighted, options.Overstatement = []string{"replay_aggregate"}, []Data{DataIID}, false, true, 1
-	options.LabCount, options.AttackerShare, options.Phases, options.WarmUpRounds, options.RoundCount = 40, 0.8, []Phase{PhaseLate}, 30, 4
-	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
-		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted: %v", result.ForgedAccepted, result.HonestAccepted, result.HonestRefusals)
 	}
 }
 
@@ -131,13 +90,13 @@ func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 
 func TestReportShowsTheDamageWithoutAudit(t *testing.T) {
 	options := testOptions
-	options.Attacks, options.Defenses = []string{"sign_flip"}, []Defense{DefenseOff, DefenseFull}
+	options.Attacks, options.Defenses = []string{"replay"}, []Defense{DefenseOff, DefenseFull}
 	options.Scoring = ScoringOff
 	report := runMatrix(t, options)
-	if off, full := report.Results[1], report.Results[2]; off.ExcessLoss < 0.1 || full.ExcessLoss > off.ExcessLoss/2 {
+	if off, full := report.Results[1], report.Results[2]; off.ExcessLoss < 0.03 || full.ExcessLoss > off.ExcessLoss/2 {
 		t.Errorf("excess loss is %.3f without the audit and %.3f with it", off.ExcessLoss, full.ExcessLoss)
 	}
-	if table := report.FormatTable(); !strings.Contains(table, "| `sign_flip` | +0.") {
+	if table := report.FormatTable(); !strings.Contains(table, "| `replay` | +0.") {
 		t.Errorf("the table lacks the attack's row:\n%s", table)
 	}
 	plot := report.RenderPlots()["loss-non-iid-early.svg"]

@@ -15,7 +15,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
-	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/internal/weighted"
@@ -34,9 +33,9 @@ type networkOptions struct {
 	// LabWeights holds each lab's roster weight. Nil gives each 1.
 	LabWeights []int `json:"lab_weights"`
 	// FullNodeCount, if above LabCount, has a roster of that many full nodes audit the labs' updates. The same share of
-	// them is faulty as of the labs' weight. The bounds of the audit and the aggregate still count LabCount members.
+	// them is faulty as of the labs' weight. The bounds of the aggregate still count LabCount members.
 	FullNodeCount int `json:"full_nodes"`
-	// Seed selects the holder orders and the nodes' private samples.
+	// Seed selects the holder orders and the attackers' noise.
 	Seed uint64 `json:"seed"`
 	// Settings overrides the default genesis settings.
 	Settings map[string]any `json:"-"`
@@ -55,14 +54,12 @@ type network struct {
 	options networkOptions
 	// config has the labs as its members, and holderConfig the full nodes.
 	config, holderConfig *genesis.Config
-	layout               codec.Layout
-	state                *model.State
+	fragments            []*fragment
 	round                uint64 // The last completed round.
 	tables               map[uint64]certificate.Table
-	// standings, contributions and scoredRound are those of the last round. earlierStep is the last one before it that took a step.
-	standings                certificate.Standings
-	contributions            []model.Contribution
-	scoredRound, earlierStep scoredRound
+	// standings and contributions are those of the last round.
+	standings     certificate.Standings
+	contributions []model.Contribution
 	// auditors holds one auditor per honest node, or none if the audit is disabled.
 	auditors []*audit.Auditor
 }
@@ -88,11 +85,7 @@ type submission struct {
 
 // newNetwork returns a network at round 0.
 func newNetwork(options networkOptions) (*network, error) {
-	state, err := model.NewState(genesis.ProtocolVersion, options.Tensors, options.Weights)
-	if err != nil {
-		return nil, err
-	}
-	n := &network{options: options, state: state, tables: map[uint64]certificate.Table{}}
+	n := &network{options: options, tables: map[uint64]certificate.Table{}}
 	settings := genesis.DefaultSettings()
 	settings.HolderWarmupRounds = 0
 	settings.Audit.BehaviorChecks = options.Defense != DefenseBasic
@@ -104,22 +97,20 @@ func newNetwork(options networkOptions) (*network, error) {
 		settings.Stripes = max(availability.GetStripeCount(options.buildConfig(nodeCount, settings)), minDrawnStripeCount)
 	}
 	n.config, n.holderConfig = options.buildConfig(options.LabCount, settings), options.buildConfig(nodeCount, settings)
-	n.layout = availability.GetCodecLayout(n.config, 1)
+	for index, part := range n.config.Fragments() {
+		f := &fragment{Fragment: part, layout: availability.GetCodecLayout(n.config, uint64(index))}
+		var err error
+		if f.state, err = model.NewState(genesis.ProtocolVersion, part.Tensors, f.selectValues(options.Weights)); err != nil {
+			return nil, err
+		}
+		n.fragments = append(n.fragments, f)
+	}
 	if options.Defense != DefenseOff {
 		attackerWeight := weighted.Sum(model.NewRoster(n.config)[options.LabCount-options.AttackerCount:])
 		n.auditors = make([]*audit.Auditor, nodeCount-attackerWeight*nodeCount/n.config.TotalWeight())
 	}
 	for node := range n.auditors {
-		secret := signing.Sum(signing.Message(nil).Uint64(options.Seed).Uint32(uint32(node)))
-		n.auditors[node], err = audit.Open(audit.Options{
-			FS: memoryfs.New(), Directory: "audit", Secret: secret,
-			GetTable: func(round uint64) (certificate.Table, error) { return n.tables[round], nil },
-			// Samples expire after as many rounds as if every full node published. A round has one more, of the momentum.
-			MaxHistorySamples: audit.DefaultMaxHistorySamples * (options.LabCount + 1) / (nodeCount + 1),
-		})
-		if err != nil {
-			return nil, err
-		}
+		n.auditors[node] = audit.New(audit.Options{GetTable: func(round uint64) (certificate.Table, error) { return n.tables[round], nil }})
 	}
 	return n, nil
 }
@@ -134,9 +125,28 @@ func (o networkOptions) buildConfig(memberCount int, settings genesis.Settings) 
 	}).Config
 }
 
+func (n *network) getFragment(round uint64) *fragment {
+	return n.fragments[n.config.FragmentIndex(round)]
+}
+
+// getCycle returns the number of rounds up to round that carry its fragment.
+func (n *network) getCycle(round uint64) uint64 { return (round-1)/uint64(len(n.fragments)) + 1 }
+
+// getWeights returns the parameter vector of the whole model.
+func (n *network) getWeights() []float32 {
+	weights := make([]float32, len(n.options.Weights))
+	for _, f := range n.fragments {
+		f.addValues(weights, f.state.GetWeights(), 1)
+	}
+	return weights
+}
+
+// getBaseHash stands for the model hash and the seed of round, which is open or the next one.
+func (n *network) getBaseHash(round uint64) signing.Hash { return n.getFragment(round).state.GetHash() }
+
 // buildHolderLayout returns the holders of round n.round.
 func (n *network) buildHolderLayout() *availability.Layout {
-	return availability.NewRoundLayout(certificate.RoundContext{Config: n.holderConfig, Round: n.round, Seed: n.state.GetHash()})
+	return availability.NewRoundLayout(certificate.RoundContext{Config: n.holderConfig, Round: n.round, Seed: n.getBaseHash(n.round)})
 }
 
 func (n *network) encodeUpdates(updates [][]float32, scores [][]byte) ([]*submission, error) {
@@ -150,28 +160,29 @@ func (n *network) encodeUpdates(updates [][]float32, scores [][]byte) ([]*submis
 }
 
 func (n *network) encodeUpdate(participant genesis.Participant, values []float32, scores []byte) (*submission, error) {
-	encoder := codec.NewEncoder(n.layout)
+	layout := n.getFragment(n.round + 1).layout
+	encoder := codec.NewEncoder(layout)
 	encoder.Scores = scores
 	rangeError := encoder.EncodeRange(0, values)
 	pieces, err := encoder.Finish()
 	if err = cmp.Or(rangeError, err); err != nil {
 		return nil, fmt.Errorf("encode the update of participant %d in round %d: %w", participant, n.round+1, err)
 	}
-	format := update.Format{Geometry: update.NewGeometry(n.layout), NetworkID: n.config.NetworkID, Round: n.round + 1}
+	format := update.Format{Geometry: update.NewGeometry(layout), NetworkID: n.config.NetworkID, Round: n.round + 1}
 	payload, err := format.Seal(participant, update.SealKey{}, pieces)
 	if err != nil {
 		return nil, err
 	}
-	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.GetHash(), PayloadHash: payload.PayloadHash}
+	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.getBaseHash(n.round + 1), PayloadHash: payload.PayloadHash}
 	header.ValueDigest = payload.ValueDigest
 	return &submission{header: header, pieces: pieces, verdicts: make([]audit.Verdict, len(n.auditors))}, nil
 }
 
 func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 	n.round++
-	table, err := n.decideRound(submissions)
+	table := n.decideRound(submissions)
 	n.tables[n.round] = table
-	if err = errors.Join(err, n.applyRound(table, submissions)); err != nil {
+	if err := n.applyRound(table, submissions); err != nil {
 		return nil, err
 	}
 	outcomes := make([]outcome, len(table))
@@ -194,7 +205,8 @@ func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 
 // applyRound aggregates the accepted submissions and takes the outer step.
 func (n *network) applyRound(table certificate.Table, submissions []*submission) (err error) {
-	results, rules := make([][]byte, n.layout.StripeCount), model.NewRules(n.config, 1, n.layout.StripeCount)
+	f := n.getFragment(n.round)
+	results, rules := make([][]byte, f.layout.StripeCount), model.NewRules(n.config, n.round, f.layout.StripeCount)
 	for index := range results {
 		var pieces []model.Piece
 		for _, update := range submissions {
@@ -212,13 +224,11 @@ func (n *network) applyRound(table certificate.Table, submissions []*submission)
 		n.standings = standings.Value
 	}
 	sketches, sketchError := rules.ReadSketches(aggregate)
-	if err := errors.Join(err, sketchError, n.state.Apply(results, model.NewStep(n.config, table))); err != nil {
+	signatures, signatureError := rules.ReadSignatures(aggregate)
+	if err := errors.Join(err, sketchError, signatureError, f.state.Apply(results, model.NewStep(n.config, table))); err != nil {
 		return err
 	}
-	if !n.scoredRound.sketches.IsEmpty() {
-		n.earlierStep = n.scoredRound
-	}
-	n.scoredRound = scoredRound{sketches, submissions}
+	f.addScoredRound(scoredRound{sketches, signatures, submissions})
 	n.contributions, err = rules.ReadContributions(aggregate)
 	return err
 }

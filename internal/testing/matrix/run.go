@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/trainer"
@@ -17,51 +18,39 @@ type run struct {
 	*network
 	honestCount int
 	kind        string
-	// firstAttackRound is the first round in which the attackers deviate.
-	firstAttackRound uint64
-	// forgers is indexed by lab, and nil for a lab that publishes what it has trained.
-	forgers []trainer.Producer
+	// firstAttackCycle is the first cycle in which the attackers deviate. They read the updates of observedCycles earlier ones.
+	firstAttackCycle, observedCycles uint64
 	// trained holds the labs' vectors of the open round before any attack, and isForged marks those that one replaced.
 	trained  [][]float32
 	isForged []bool
-	// published holds the labs' vectors of the last observedRounds rounds, by round.
-	published      map[uint64][][]float32
-	observedRounds uint64
-	// gradients is indexed by lab. Whoever trains the labs fills it.
-	gradients []trainer.Gradients
 }
 
-// ReadUpdates implements attack.Observer. The updates of the open round are sealed.
-func (r *run) ReadUpdates(_ context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, _ error) {
-	for _, participant := range participants {
-		if published := r.published[round]; published != nil && published[participant] != nil {
-			updates = append(updates, published[participant])
-		}
-	}
-	return updates, nil
-}
-
-func newRun(options networkOptions, attackText string, firstAttackRound uint64) (*run, error) {
+func newRun(options networkOptions, attackText string, firstAttackCycle uint64) (*run, error) {
 	spec, err := parseAttack(attackText)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{
-		honestCount: options.LabCount - options.AttackerCount, kind: spec.Kind,
-		firstAttackRound: firstAttackRound, forgers: make([]trainer.Producer, options.LabCount),
-		gradients: make([]trainer.Gradients, options.LabCount), published: map[uint64][][]float32{}, observedRounds: uint64(max(spec.AgeRounds, 1)),
-	}
+	r := &run{honestCount: options.LabCount - options.AttackerCount, kind: spec.Kind, firstAttackCycle: firstAttackCycle, observedCycles: uint64(max(spec.AgeRounds, 1))}
 	if r.network, err = newNetwork(options); err != nil {
 		return nil, err
 	}
-	if !forgesValues(spec.Kind) {
-		return r, nil
+	for _, f := range r.fragments {
+		f.forgers, f.published = make([]trainer.Producer, options.LabCount), map[uint64][][]float32{}
+		f.progress, f.gradients = make([][]float32, options.LabCount), make([]model.Probe, options.LabCount)
+		if forgesValues(spec.Kind) {
+			err = errors.Join(err, r.addForgers(f, spec))
+		}
 	}
-	spec.Seed, spec.Observer, spec.Directions = options.Seed, r, options.Directions
-	spec.Settings, spec.Layout = r.config.Settings, r.layout
+	return r, err
+}
+
+func (r *run) addForgers(f *fragment, spec attack.Spec) error {
+	options, firstAttackCycle := r.options, r.firstAttackCycle
+	spec.Seed, spec.Observer, spec.Directions = options.Seed, f, fragmentDirections{r.network}
+	spec.Settings, spec.Layout = r.config.Settings, f.layout
 	isInPeriod := spec.Rounds
 	spec.Rounds = func(round uint64) bool {
-		return round >= firstAttackRound && (isInPeriod == nil || isInPeriod(round-firstAttackRound))
+		return round >= firstAttackCycle && (isInPeriod == nil || isInPeriod(round-firstAttackCycle))
 	}
 	for participant := range genesis.Participant(r.honestCount) {
 		spec.Victims = append(spec.Victims, participant)
@@ -77,57 +66,86 @@ func newRun(options networkOptions, attackText string, firstAttackRound uint64) 
 		spec.Participant, spec.OnAct = genesis.Participant(lab), func(uint64) { r.isForged[lab] = true }
 		middleware, err := attack.New(spec)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		r.forgers[lab] = middleware(func(_ context.Context, task trainer.Task) ([]float32, error) {
-			if task.Round < firstAttackRound {
+		f.forgers[lab] = middleware(func(_ context.Context, task trainer.Task) ([]float32, error) {
+			if task.Round < firstAttackCycle {
 				return slices.Clone(r.trained[lab]), nil
 			}
 			return slices.Clone(r.trained[trainingLab]), nil
 		})
 	}
-	return r, nil
+	return nil
 }
 
 // listKinds returns each lab's attack in the next round.
 func (r *run) listKinds() []string {
 	kinds := slices.Repeat([]string{AttackNone}, r.options.LabCount)
-	for lab := r.honestCount; lab < len(kinds) && r.round+1 >= r.firstAttackRound; lab++ {
+	for lab := r.honestCount; lab < len(kinds) && r.getCycle(r.round+1) >= r.firstAttackCycle; lab++ {
 		kinds[lab] = r.kind
 	}
 	return kinds
 }
 
-// forgeUpdates adds to r.published what the labs publish after they have trained.
+// forgeUpdates adds to fragment.published what the labs publish after they have trained.
 func (r *run) forgeUpdates(ctx context.Context, trained [][]float32) error {
-	task, kinds := trainer.Task{Round: r.round + 1, Base: r.state.GetWeights()}, r.listKinds()
+	f := r.getFragment(r.round + 1)
+	task, kinds := trainer.Task{Round: r.getCycle(r.round + 1), Base: f.state.GetWeights()}, r.listKinds()
 	r.trained, r.isForged = trained, make([]bool, len(kinds))
 	published, errs := slices.Clone(trained), make([]error, len(kinds))
 	parallel.ForEach(len(kinds), func(lab int) {
 		if kinds[lab] == attackAbsent {
 			published[lab] = nil
-		} else if r.forgers[lab] != nil && trained[lab] != nil {
-			published[lab], errs[lab] = r.forgers[lab](ctx, task)
+		} else if f.forgers[lab] != nil && trained[lab] != nil {
+			published[lab], errs[lab] = f.forgers[lab](ctx, task)
 		}
 		// A diverged model gives values that the node's API would refuse; the labs saturate them instead.
 		for index, value := range published[lab] {
 			published[lab][index] = min(max(value, -codec.MaxValue), codec.MaxValue)
 		}
 	})
-	r.published[task.Round] = published
-	delete(r.published, task.Round-r.observedRounds)
+	f.published[task.Round] = published
+	delete(f.published, task.Round-r.observedCycles)
 	return errors.Join(errs...)
 }
 
-// runRound advances the run by one round. trained and the result are indexed by lab, and a nil update is an absent lab.
-func (r *run) runRound(ctx context.Context, trained [][]float32) ([]outcome, error) {
-	kinds := r.listKinds()
+// getLocalWeights returns the weights from which a lab trains in the next round.
+func (r *run) getLocalWeights(lab int) []float32 {
+	weights := r.getWeights()
+	for _, f := range r.fragments {
+		f.addValues(weights, f.progress[lab], -1)
+	}
+	return weights
+}
+
+// recordGradient takes a lab's gradient at getLocalWeights, or nil.
+func (r *run) recordGradient(lab int, gradient []float32) {
+	for _, f := range r.fragments {
+		if f == r.getFragment(r.round) || f.gradients[lab].After == nil && f.progress[lab] == nil {
+			f.gradients[lab] = model.Probe{Before: f.gradients[lab].After, After: f.selectValues(gradient)}
+		}
+	}
+}
+
+// runRound advances the run by one round. changes holds each lab's getLocalWeights minus its weights after the round's
+// steps, or nil for an absent lab. The result is also indexed by lab.
+func (r *run) runRound(ctx context.Context, changes [][]float32) ([]outcome, error) {
+	kinds, f, trained := r.listKinds(), r.getFragment(r.round+1), make([][]float32, len(changes))
+	for lab, change := range changes {
+		for _, other := range r.fragments {
+			other.addProgress(lab, change)
+		}
+		if change != nil {
+			trained[lab] = f.progress[lab]
+		}
+	}
+	clear(f.progress)
 	if err := r.forgeUpdates(ctx, trained); err != nil {
 		return nil, err
 	}
 	scores, errs := make([][]byte, len(kinds)), make([]error, len(kinds))
 	parallel.ForEach(len(kinds), func(lab int) { scores[lab], errs[lab] = r.computeScores(lab, kinds[lab]) })
-	submissions, err := r.encodeUpdates(r.published[r.round+1], scores)
+	submissions, err := r.encodeUpdates(f.published[r.getCycle(r.round+1)], scores)
 	if err = errors.Join(append(errs, err)...); err != nil {
 		return nil, err
 	}

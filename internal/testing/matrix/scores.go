@@ -33,14 +33,26 @@ func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 			if scores[index] = 1; index/codec.ScoreKindCount >= r.honestCount {
 				scores[index] = math.MaxUint8
 			}
+			if index%codec.ScoreKindCount == int(codec.Anomaly) {
+				scores[index] = -scores[index]
+			}
 		}
 		return scores, nil
 	}
-	current, previous := r.scoredRound.selectLab(lab), r.earlierStep.selectLab(lab)
-	scorer := model.NewScorer(current, previous)
-	probe := r.gradients[lab].BuildProbe(r.round, scorer.ListSpans())
-	if r.options.Scoring == ScoringUpdates || codec.FindNonFinite(slices.Concat(probe.Before, probe.After)) >= 0 {
-		probe = model.Probe{}
+	f := r.getFragment(r.round + 1)
+	var rounds [2]model.ScoredRound
+	var earlier []model.Signatures
+	for index, round := range f.scoredRounds {
+		if index < len(rounds) {
+			rounds[index] = round.selectLab(lab)
+		} else {
+			earlier = append(earlier, round.signatures)
+		}
+	}
+	scorer := model.NewScorer(rounds[0], rounds[1], earlier...)
+	var probe model.Probe
+	if r.options.Scoring != ScoringUpdates {
+		probe = f.buildProbe(lab, scorer.ListSpans())
 	}
 	return scorer.ComputeScores(genesis.Participant(lab), probe)
 }
@@ -48,7 +60,13 @@ func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 // scoredRound is a model.ScoredRound with the updates of all labs.
 type scoredRound struct {
 	sketches    model.Sketches
+	signatures  model.Signatures
 	submissions []*submission
+}
+
+func (f *fragment) addScoredRound(round scoredRound) {
+	earlier := slices.DeleteFunc(f.scoredRounds, func(other scoredRound) bool { return other.sketches.IsEmpty() })
+	f.scoredRounds = append([]scoredRound{round}, earlier[:min(len(earlier), model.HistoryCycles)]...)
 }
 
 func (s scoredRound) selectLab(lab int) model.ScoredRound {

@@ -28,7 +28,8 @@ type startRequest struct {
 
 // roundRequest holds the paths of one round's safetensors files. A file that is absent has the path "".
 type roundRequest struct {
-	// Updates and Gradients are indexed by lab. A gradient is that at the round's base model.
+	// Updates and Gradients are indexed by lab. A gradient is that of the round's first step. With fragments, an update holds the
+	// round's change of the whole model, and the server overwrites it with the weights from which its lab trains on.
 	Updates   []string `json:"updates"`
 	Gradients []string `json:"gradients"`
 	// Direction is that of the attack, if it needs attack.Directions.
@@ -121,16 +122,25 @@ func (r *run) runFiles(ctx context.Context, request roundRequest, modelPath stri
 		if err != nil {
 			return nil, err
 		}
-		r.gradients[lab].Record(r.round+1, gradient)
+		r.recordGradient(lab, gradient)
 	}
 	if outcomes, err = r.runRound(ctx, updates); err != nil {
 		return nil, err
 	}
-	var encoded bytes.Buffer
-	if err := safetensors.Write(&encoded, r.options.Tensors, r.state.GetWeights()); err != nil {
-		return nil, err
+	for lab, path := range request.Updates {
+		if path != "" && len(r.fragments) > 1 {
+			err = errors.Join(err, r.writeVector(path, r.getLocalWeights(lab)))
+		}
 	}
-	return outcomes, os.WriteFile(modelPath, encoded.Bytes(), 0o600)
+	return outcomes, errors.Join(err, r.writeVector(modelPath, r.getWeights()))
+}
+
+func (r *run) writeVector(path string, values []float32) error {
+	var encoded bytes.Buffer
+	if err := safetensors.Write(&encoded, r.options.Tensors, values); err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded.Bytes(), 0o600)
 }
 
 func readVector(path string, tensors []genesis.Tensor) ([]genesis.Tensor, []float32, error) {

@@ -17,8 +17,8 @@ import (
 
 // block is a range of the parameter vector.
 type block struct {
-	start, length int
-	isAveraged    bool
+	tensor, start, length int
+	isAveraged            bool
 }
 
 // Model is the state after a round.
@@ -60,10 +60,10 @@ func NewRound(config *genesis.Config, stripeCount int) Round {
 func New(tensors []genesis.Tensor, weights []float32) *Model {
 	m := &Model{weights: slices.Clone(weights), momentum: make([]float32, len(weights))}
 	offset := 0
-	for _, tensor := range tensors {
+	for index, tensor := range tensors {
 		size := map[genesis.TensorKind]int{genesis.Trained: 64, genesis.Averaged: 6}[tensor.Kind]
 		for start := 0; size > 0 && start < tensor.ElementCount(); start += size {
-			m.blocks = append(m.blocks, block{offset + start, min(size, tensor.ElementCount()-start), tensor.Kind == genesis.Averaged})
+			m.blocks = append(m.blocks, block{index, offset + start, min(size, tensor.ElementCount()-start), tensor.Kind == genesis.Averaged})
 		}
 		offset += tensor.ElementCount()
 	}
@@ -204,9 +204,10 @@ func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 	for _, block := range blocks {
 		offsets, result = append(offsets, len(result)), append(result, make([]byte, round.getResultBlockSize(block))...)
 	}
-	records := slices.Repeat([][10]byte{{}}, len(round.Weights))
+	records := slices.Repeat([][11]byte{{}}, len(round.Weights))
 	_, sketchBlockCount := m.getSketchShape(round, len(blocks))
 	sketches := make([]byte, 32+len(round.Weights)*sketchBlockCount*33)
+	signatures := make([]byte, len(round.Weights)*getSignatureSize(round, len(blocks)))
 	if round.movesModel() {
 		var standingRecords [][]byte
 		round.standings, standingRecords = m.computeStandings(round, stripe)
@@ -236,11 +237,12 @@ func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 			copy(records[round.Updates[update].Participant][:], append(steps[:4:4], byte(min(1+reductions[update], 255))))
 		}
 		sketches = m.encodeSketches(round, stripe, scales)
+		putSignatures(signatures, round, stripe, blocks)
 	}
 	for participant := stripe; participant < len(round.Weights); participant += round.StripeCount {
 		result = append(result, records[participant][:]...)
 	}
-	return append(result, sketches...), round.standings
+	return slices.Concat(result, sketches, signatures), round.standings
 }
 
 func computeDivisor(shareSum int64) int64 { return (shareSum + 1<<14 - 1) >> 14 }

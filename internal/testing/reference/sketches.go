@@ -3,6 +3,7 @@ package reference
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -51,4 +52,47 @@ func (m *Model) encodeSketches(round Round, stripe int, scales [][]int64) []byte
 		}
 	}
 	return append(seed[:], sketches...)
+}
+
+func getSignatureSize(round Round, stripeBlockCount int) int {
+	updateBytes := 2048
+	for _, memberCount := range []int{128, 256} {
+		if len(round.Weights) > memberCount {
+			updateBytes /= 2
+		}
+	}
+	return min(divideUp(updateBytes, round.StripeCount), 8*stripeBlockCount)
+}
+
+// putSignatures takes the blocks of one stripe.
+func putSignatures(signatures []byte, round Round, stripe int, blocks []block) {
+	// units has one element per unit of a trained tensor's weight.
+	type unit struct{ firstBlock, blockCount, firstUnit, weight int }
+	var units []unit
+	for first, end := 0, 0; first < len(blocks); first = end {
+		for end < len(blocks) && blocks[end].tensor == blocks[first].tensor {
+			end++
+		}
+		if weight := int(math.Sqrt(float64(end - first))); !blocks[first].isAveraged {
+			units = append(units, slices.Repeat([]unit{{first, end - first, len(units), weight}}, weight)...)
+		}
+	}
+	size, previous, used := getSignatureSize(round, len(blocks)), -1, 0
+	for slot, slotCount := 0, size*round.StripeCount; slot < size && len(units) > 0; slot++ {
+		offset := (slot*round.StripeCount + stripe) * len(units)
+		u := units[offset/slotCount]
+		position := 8*u.firstBlock + 8*u.blockCount*(offset-u.firstUnit*slotCount)/(u.weight*slotCount)
+		if position == previous {
+			continue
+		}
+		for _, update := range round.Updates {
+			scale, levels, _ := decodeBlock(round, update.Pieces[stripe], position/8)
+			for bit, level := range levels[8*(position%8):][:8] {
+				if scale != 0 && level > 0 {
+					signatures[update.Participant*size+used] |= 1 << bit
+				}
+			}
+		}
+		previous, used = position, used+1
+	}
 }

@@ -19,7 +19,7 @@ func (m *Model) GetStanding(participant int) Standing {
 // getTrailer returns the bytes of an update's piece from its scores on.
 func (r Round) getTrailer(update, stripe int) []byte {
 	piece := r.Updates[update].Pieces[stripe]
-	return piece[len(piece)-8-3*len(r.Weights):]
+	return piece[len(piece)-8-4*len(r.Weights):]
 }
 
 // repeatByWeight returns values in ascending order, with each repeated as often as its weight says.
@@ -55,7 +55,7 @@ func (r Round) combineScores(stripe, kind int, getRank func(totalWeight, faultyW
 		var scoreWeights [256]int64
 		var totalWeight int64
 		for update := range r.Updates {
-			if score := r.getTrailer(update, stripe)[3*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
+			if score := r.getTrailer(update, stripe)[4*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
 				scoreWeights[score] += r.getWeight(update)
 				totalWeight += r.getWeight(update)
 			}
@@ -78,12 +78,13 @@ func decodeScores(scores map[int]int64) map[int]int64 {
 	return values
 }
 
-// computeStandings returns the standings that one stripe gives, and the last five bytes of each member's record.
+// computeStandings returns the standings that one stripe gives, and the last six bytes of each member's record.
 func (m *Model) computeStandings(round Round, stripe int) (standings []Standing, records [][]byte) {
 	effectBytes, agreementBytes := round.combineScores(stripe, 0, getMedianRank), round.combineScores(stripe, 1, getMedianRank)
 	responseBytes, effects := round.combineScores(stripe, 2, getMedianRank), decodeScores(effectBytes)
 	highEffects, responses := decodeScores(round.combineScores(stripe, 0, getHighRank)), decodeScores(round.combineScores(stripe, 2, getHighRank))
 	agreements := decodeScores(round.combineScores(stripe, 1, getLowRank))
+	anomalyBytes, anomalies := round.combineScores(stripe, 3, getMedianRank), decodeScores(round.combineScores(stripe, 3, getLowRank))
 	median := findMedian(decodeScores(round.combineScores(stripe, 0, getLowRank)), round.Weights)
 	medianResponse := findMedian(decodeScores(round.combineScores(stripe, 2, getLowRank)), round.Weights)
 	var target int64
@@ -110,12 +111,21 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 			responseShortfall = min(medianResponse, 0) - response
 		}
 		excess := max(shortfall-computeTolerance(median), responseShortfall-computeTolerance(medianResponse))
-		standing.Harm = min(max(standing.Harm+min(max(excess, -256), 256)/4, 0), 255)
-		if standing.Reputation = min(standing.Reputation+8, 255); hasEffect {
+		excess = min(max(excess, -256), 256)
+		if anomaly, hasAnomaly := anomalies[participant]; hasAnomaly {
+			excess = max(excess, anomaly)
+		}
+		change, fragmentCount := excess/4, round.Settings.GetFragmentCount()
+		if change < 0 {
+			change = -int64(divideUp(int(-change), fragmentCount))
+		}
+		standing.Harm = min(max(standing.Harm+change, 0), 255)
+		if standing.Reputation = min(standing.Reputation+int64(divideUp(8, fragmentCount)), 255); hasEffect {
 			standing.Reputation = max(standing.Reputation*computeFactor(effect, cutoff)/255, 1)
 		}
+		standing.Reputation = min(standing.Reputation, max(383-2*standing.Harm, 24))
 		standings = append(standings, standing)
-		scores := []byte{byte(effectBytes[participant]), byte(agreementBytes[participant]), byte(responseBytes[participant])}
+		scores := []byte{byte(effectBytes[participant]), byte(agreementBytes[participant]), byte(responseBytes[participant]), byte(anomalyBytes[participant])}
 		records = append(records, append([]byte{byte(standing.Reputation), byte(standing.Harm)}, scores...))
 	}
 	return standings, records

@@ -235,7 +235,14 @@ func NewDefault(overrides Overrides) (*Scenario, error) {
 		adversary.Nodes = NewSet(s.Labs-1-index, s.Labs-1-index)
 		adversary.applyDefaults()
 		s.Adversaries = append(s.Adversaries, adversary)
-		s.Expectations = append(s.Expectations, Expectation{adversary.Nodes, adversary.Rounds, "exclude"})
+		expectation := Expectation{adversary.Nodes, adversary.Rounds, "exclude"}
+		if adversary.Kind == "sign_flip" {
+			// Poison is accepted, and the other labs' scores then stop its credit.
+			expectation.Rounds, expectation.Outcome = NewOpenSet(adversary.Rounds.GetMinimum()+4), "unpaid"
+		}
+		if s.IncludesRound(uint64(expectation.Rounds.GetMinimum())) {
+			s.Expectations = append(s.Expectations, expectation)
+		}
 	}
 	return s, nil
 }

@@ -1,0 +1,211 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/internal/weighted"
+)
+
+// An update's anomaly is the evidence, in the signatures of certified aggregates, that it is no result of training. Every lab
+// computes the same value, so false scores cannot move it. It is at least -1, and a sum of 2 over the rounds stops a lab's
+// credit. journal/reputation.md has the measurements behind each constant.
+const (
+	// HistoryCycles is the number of a fragment's earlier rounds in which a Scorer looks for the source of a replay.
+	HistoryCycles = 8
+	// peerCount is the number of labs, drawn by weight, with which each is compared.
+	peerCount = 48
+	// minSignatureBits is the size below which chance resembles every pattern.
+	minSignatureBits = 512
+
+	// Noise of a tenth of an update's norm changes up to 4.5% of its signs. Honest adapters have changed 6%.
+	maxReplayDistance = 0.06
+	// Rescaling and requantizing change no sign, except in blocks that become zero.
+	maxIdenticalDistance = 0.005
+)
+
+// change compares a lab's update with its previous one of the same fragment.
+type change struct {
+	participant, weight int
+	current, previous   signature
+	// distance is the share of the signs that differ between the two.
+	distance float64
+	// agreement is the median cosine of the update to the peers' updates, and response that of the change to their changes.
+	agreement, response float64
+	// signal is the mean square of the latter cosines, in multiples of that of independent noise.
+	signal float64
+	// peerDistance is the distance of the update to the nearest peer's.
+	peerDistance float64
+}
+
+// comparison holds the changes of one round, and the values that the typical lab has.
+type comparison struct {
+	changes []*change
+	// history holds the earlier rounds that are comparable, newest first.
+	history  []Signatures
+	bitCount float64
+	typical  change
+}
+
+// compareSignatures takes the rounds of a fragment that took a step, newest first. seed selects the peers.
+func compareSignatures(roster Roster, rounds []Signatures, seed int) (c comparison) {
+	current := rounds[0]
+	c.bitCount = float64(current.bitCount)
+	c.history = slices.DeleteFunc(slices.Clone(rounds[1:]), func(round Signatures) bool { return round.signatureShape != current.signatureShape })
+	for participant, signs := range current.labs {
+		// A lab that has missed a round is compared with its last update.
+		index := slices.IndexFunc(c.history, func(round Signatures) bool { return round.getSignature(participant) != nil })
+		if signs != nil && index >= 0 && current.bitCount >= minSignatureBits {
+			previous := c.history[index].getSignature(participant)
+			c.changes = append(c.changes, &change{
+				participant: participant, weight: roster[participant], current: signs, previous: previous, distance: c.computeDistance(signs, previous, 1),
+			})
+		}
+	}
+	if len(c.changes) < minFullStepUpdates {
+		return comparison{}
+	}
+	peers := c.drawPeers(seed)
+	for _, lab := range c.changes {
+		c.compareWithPeers(lab, peers)
+	}
+	// Attackers lower the last three in the honest labs too, so their upper terciles are typical.
+	c.typical = change{
+		distance:     c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
+		peerDistance: c.findQuantile(1, 2, func(lab *change) float64 { return lab.peerDistance }),
+		agreement:    c.findQuantile(2, 3, func(lab *change) float64 { return lab.agreement }),
+		response:     c.findQuantile(2, 3, func(lab *change) float64 { return lab.response }),
+		signal:       c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
+	}
+	return c
+}
+
+// computeDistance returns the share of the signs that differ, or any value above limit.
+func (c *comparison) computeDistance(first, second signature, limit float64) float64 {
+	return float64(first.countDifferences(second, int(limit*c.bitCount))) / c.bitCount
+}
+
+func (c *comparison) findQuantile(numerator, denominator int, getValue func(*change) float64) float64 {
+	var values []float64
+	var weights []int
+	for _, lab := range c.changes {
+		values, weights = append(values, getValue(lab)), append(weights, lab.weight)
+	}
+	return weighted.Sort(values, weights).Select(weighted.Sum(weights) * numerator / denominator)
+}
+
+// peer is a lab with the number of the peerCount draws that chose it.
+type peer struct {
+	*change
+	drawCount int
+}
+
+// drawPeers samples at equal intervals of the weight.
+func (c *comparison) drawPeers(seed int) (peers []peer) {
+	var totalWeight int
+	for _, lab := range c.changes {
+		totalWeight += lab.weight
+	}
+	position := seed % totalWeight
+	for _, lab := range c.changes {
+		if position += peerCount * lab.weight; position >= totalWeight {
+			peers, position = append(peers, peer{lab, position / totalWeight}), position%totalWeight
+		}
+	}
+	return peers
+}
+
+func (c *comparison) compareWithPeers(lab *change, peers []peer) {
+	// No single peer gives a lab a signal.
+	const maxSignal = 9
+	var agreements, responses []float64
+	var drawCounts []int
+	lab.peerDistance = 1
+	for _, other := range peers {
+		if other.change == lab {
+			continue
+		}
+		distance, response := c.computeDistance(lab.current, other.current, 1), 0.0
+		if lab.distance*other.distance > 0 {
+			product := c.computeDistance(lab.current, other.previous, 1) + c.computeDistance(lab.previous, other.current, 1) -
+				c.computeDistance(lab.previous, other.previous, 1) - distance
+			response = product / 2 / math.Sqrt(lab.distance*other.distance)
+		}
+		agreements, responses, drawCounts = append(agreements, 1-2*distance), append(responses, response), append(drawCounts, other.drawCount)
+		lab.signal += float64(other.drawCount) * min(response*response*c.bitCount, maxSignal)
+		lab.peerDistance = min(lab.peerDistance, distance)
+	}
+	if drawCount := weighted.Sum(drawCounts); drawCount > 0 {
+		lab.agreement, lab.response = weighted.Sort(agreements, drawCounts).Select(drawCount/2), weighted.Sort(responses, drawCounts).Select(drawCount/2)
+		lab.signal /= float64(drawCount)
+	}
+}
+
+// getNoise returns the deviation of the cosine of two independent signatures.
+func (c *comparison) getNoise() float64 { return 1 / math.Sqrt(c.bitCount) }
+
+// getChangeRatio is about 1 for a lab like most. One with other data pulls in a steady direction, and has at most 0.75.
+func (c *comparison) getChangeRatio(lab *change) float64 {
+	return lab.distance / max(c.typical.distance, 1/c.bitCount)
+}
+
+func (c *comparison) computeAnomaly(index int) float64 {
+	lab := c.changes[index]
+	return max(c.measureOpposition(lab), c.measureNoise(lab), c.measureReplay(lab), c.measureCopy(index))
+}
+
+// measureOpposition finds an update that opposes most others, but not as other data does: it is not steady, or it responds
+// to the model's steps in the opposite way. That is a flipped update, or the negation of earlier ones.
+func (c *comparison) measureOpposition(lab *change) float64 {
+	const recovery = 0.4
+	opposition := (min(c.typical.agreement, 0) - lab.agreement) / max(math.Abs(c.typical.agreement), 4*c.getNoise())
+	inversion := -lab.response / max(c.typical.response, 2*c.getNoise())
+	evidence := 1.5*clamp(inversion, -0.2, 1) + clamp(3*(c.getChangeRatio(lab)-0.65), -1, 1)
+	return clamp(2*(opposition-0.2), 0, 1)*(min(evidence, 1)+recovery) - recovery
+}
+
+// measureNoise finds an update that changes as much as most, but by noise alone. It needs a signal in the other labs.
+func (c *comparison) measureNoise(lab *change) float64 {
+	ratio := c.getChangeRatio(lab)
+	minSignal := min(c.typical.signal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(c.typical.signal-2, 0, 1)
+	return clamp(min(minSignal-lab.signal, 5*(ratio-0.8)), -1, 1)
+}
+
+// measureReplay finds an update that nearly repeats an earlier one of any lab, where the typical update does not.
+func (c *comparison) measureReplay(lab *change) float64 {
+	const fullEvidence = 0.015
+	limit := min(maxReplayDistance, c.typical.distance/4)
+	// On a model that hardly moves, an honest lab with a fixed batch order repeats its earlier epochs.
+	isUnresponsive := c.typical.response > c.getNoise() && lab.response < c.typical.response/2
+	anomaly := -1.0
+	for age, round := range c.history {
+		if age > 0 && !isUnresponsive {
+			limit = min(limit, maxIdenticalDistance)
+		}
+		for _, earlier := range round.labs {
+			if earlier != nil {
+				distance := c.computeDistance(lab.current, earlier, limit)
+				if distance < min(limit, maxIdenticalDistance) {
+					return 4
+				} else if distance < limit {
+					anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))
+				}
+			}
+		}
+	}
+	return anomaly
+}
+
+// measureCopy finds an update that is far nearer to that of a lab with a lower index than to its own previous one.
+func (c *comparison) measureCopy(index int) float64 {
+	lab, anomaly := c.changes[index], -1.0
+	limit := min(lab.distance, c.typical.peerDistance) / 2.5
+	for _, other := range c.changes[:index] {
+		if distance := c.computeDistance(lab.current, other.current, limit); distance < limit {
+			anomaly = max(anomaly, min(4*(1-distance/limit), 1))
+		}
+	}
+	return anomaly
+}
+
+func clamp(value, low, high float64) float64 { return min(max(value, low), high) }
