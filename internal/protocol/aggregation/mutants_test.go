@@ -38,6 +38,8 @@ var mutants = [][4]string{
 	{"no prefetch on light nodes", "model.go", "m.prefetchParts(next, ", "m.prefetchParts(next, 0&"},
 	{"unbounded prefetch", "announcement.go", " &^ prefetched.indexes", ""},
 	{"checkpoint download always restarts", "checkpoint.go", "isStillServed && m.isCheckpointAdvanced()", "isStillServed && false"},
+	{"any stated fragment hash", "certificate.go", "statement.FragmentHashes.ModelHash() == statement.ModelHash", "true"},
+	{"no resumed checkpoint", "checkpoint.go", "round = resumed", ""},
 	{"only neighbours are asked", "download.go", "\tif isSearching &&", "\tif false &&"},
 	{"unbounded repeats", "download.go", "return len(flow.extraCalls) < m.timing.ExtraCallCount", "return true"},
 	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},

@@ -60,17 +60,17 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 	for node := range testLabCount {
 		r.add(Entry{Time: 2, Kind: KindStart, Node: node})
 	}
-	model, previousDigest, bans := reference.New(r.Config.Model.Tensors, r.weights), r.Config.NetworkID, certificate.Bans(nil)
+	model, previousDigest, bans := reference.NewFragmented(r.Config.Fragments(), r.weights), r.Config.NetworkID, certificate.Bans(nil)
 	for round := uint64(1); round <= testRoundCount; round++ {
 		table, input := r.addPublishes(round, edits)
 		if edits.editInput != nil {
 			edits.editInput(&input)
 		}
-		model.Apply(input)
+		model.Apply(round, input)
 		context := certificate.RoundContext{Config: r.Config, Round: round, PreviousDigest: previousDigest, Bans: bans}
 		decision := context.NewDecision(table, "", signing.Hash{})
 		decision.Certificate = r.Certify(decision.Statement.Message())
-		r.addOutcome(decision, model.GetHash())
+		r.addOutcome(decision, genesis.NewFragmentHashes(model.ListHashes()...))
 		if bans = context.Advance(decision).Bans; !edits.isUnchained {
 			previousDigest = decision.Statement.Digest()
 		}
@@ -82,11 +82,11 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 func (r *testRun) add(entries ...Entry) { r.entries = append(r.entries, entries...) }
 
 func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table, reference.Round) {
-	layout := availability.GetCodecLayout(r.Config, 1)
+	layout := availability.GetCodecLayout(r.Config, round)
 	input := reference.NewRound(r.Config, layout.StripeCount)
 	table := make(certificate.Table, testLabCount)
 	for node := range testLabCount {
-		random, update := rand.New(rand.NewPCG(round, uint64(node))), make([]float32, len(r.weights))
+		random, update := rand.New(rand.NewPCG(round, uint64(node))), make([]float32, layout.GetParameterCount())
 		for index := range update {
 			update[index] = float32(random.NormFloat64() / 100)
 		}
@@ -111,9 +111,10 @@ func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table
 	return table, input
 }
 
-func (r *testRun) addOutcome(decision certificate.Decision, modelHash signing.Hash) {
+func (r *testRun) addOutcome(decision certificate.Decision, fragments genesis.FragmentHashes) {
 	round, digest := decision.Statement.Round, decision.Statement.Digest()
-	model := certificate.Model{Statement: certificate.ModelStatement{NetworkID: r.Config.NetworkID, Round: round, DecisionDigest: digest, ModelHash: modelHash}}
+	model := certificate.Model{Statement: certificate.ModelStatement{NetworkID: r.Config.NetworkID, Round: round, DecisionDigest: digest}}
+	model.Statement.SetFragmentHashes(fragments)
 	model.Certificate = r.Certify(model.Statement.Message())
 	for node := range testLabCount {
 		if node < testFullNodeCount {
@@ -121,7 +122,7 @@ func (r *testRun) addOutcome(decision certificate.Decision, modelHash signing.Ha
 		}
 		usage := &Usage{PayloadBytesReceived: uint64(100 * (node + 1)), ControlBytesReceived: 1, CPUSeconds: float64(node), PeakRSSBytes: uint64(node + 1)}
 		r.add(Entry{Time: getTestTime(round, float64(11+node)), Kind: KindDecision, Node: node, Round: round, DecisionDigest: digest, EventCount: 20},
-			Entry{Time: getTestTime(round, float64(12+node)), Kind: KindModel, Node: node, Round: round, ModelHash: modelHash, Usage: usage})
+			Entry{Time: getTestTime(round, float64(12+node)), Kind: KindModel, Node: node, Round: round, ModelHash: model.Statement.ModelHash, Usage: usage})
 	}
 	r.add(Entry{Time: getTestTime(round, 20), Kind: KindDocument, Round: round, Document: new(certificate.NewRoundDocument(r.Config, nil, decision, &model))})
 }

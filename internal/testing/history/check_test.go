@@ -204,6 +204,22 @@ func TestCheckerJudgesHistories(t *testing.T) {
 	}
 }
 
+func TestFragmentedModelsAreRecomputed(t *testing.T) {
+	const settings = "genesis = {fragment_count = 3, result_bits = 2}"
+	if report := newTestRun(t, settings, testEdits{}).buildReport(); len(report.Violations) > 0 || report.RecomputedRounds != testRoundCount {
+		t.Errorf("got %v with %d recomputed rounds, expected no violation", report.Violations, report.RecomputedRounds)
+	}
+	roundCount := 0
+	report := newTestRun(t, settings, testEdits{editInput: func(input *reference.Round) {
+		if roundCount++; roundCount == 3 {
+			input.Updates = input.Updates[1:]
+		}
+	}}).buildReport()
+	if len(report.Violations) != 1 || report.Violations[0].Promise != PromiseEqualModels || report.RecomputedRounds != 2 {
+		t.Errorf("got %v with %d recomputed rounds, expected a wrong model in round 3", report.Violations, report.RecomputedRounds)
+	}
+}
+
 func TestReportFigures(t *testing.T) {
 	run := newTestRun(t, partitionScenario+"[[publish]]\nnodes = '5'\nrounds = '3'\nskip = true",
 		testEdits{values: map[[2]int]certificate.Value{{3, 5}: {Kind: certificate.Missing}}})

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // FragmentedModel is the state after a round, for any number of fragments.
@@ -34,14 +35,21 @@ func (m *FragmentedModel) Apply(number uint64, round Round) {
 	fragment.Apply(round)
 }
 
+// ListHashes returns the hash of each fragment.
+func (m *FragmentedModel) ListHashes() (hashes []signing.Hash) {
+	for _, fragment := range m.fragments {
+		hashes = append(hashes, fragment.GetHash())
+	}
+	return hashes
+}
+
 // GetHash returns the model hash.
 func (m *FragmentedModel) GetHash() [32]byte {
 	if len(m.fragments) == 1 {
 		return m.Model.GetHash()
 	}
 	input := []byte("jinhollow/fragments/v1")
-	for _, fragment := range m.fragments {
-		hash := fragment.GetHash()
+	for _, hash := range m.ListHashes() {
 		input = append(input, hash[:]...)
 	}
 	return sha256.Sum256(input)

@@ -100,6 +100,25 @@ func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 	return d
 }
 
+// drawFragmentSettings gives half of the seeds several fragments. It has its own random stream, so they draw the same otherwise.
+func drawFragmentSettings(seed uint64) (fragmentCount, resultBits int) {
+	random := rand.New(rand.NewPCG(seed, 6))
+	return choose(random, 1, 1, 1, 2, 3, 8), choose(random, 2, 4)
+}
+
+// setFragments keeps the size of the whole model, which a node with an empty disk must download.
+func (d *drawnScenario) setFragments(fragmentCount, resultBits int) {
+	if fragmentCount > 1 {
+		d.editNetwork("genesis = {", fmt.Sprintf("genesis = {fragment_count = %d, result_bits = %d, ", fragmentCount, resultBits))
+	}
+}
+
+func (d *drawnScenario) editNetwork(original, replacement string) {
+	text := strings.Replace(d.network.String(), original, replacement, 1)
+	d.network.Reset()
+	d.network.WriteString(text)
+}
+
 func (d *drawnScenario) getText() string {
 	return d.network.String() + d.attacks.String() + d.faults.String()
 }
@@ -246,8 +265,7 @@ func (d *drawnScenario) drawDelayingLabs(count int) {
 
 // ensureSeveralStripes sets stripes = 4 if stripes = 0 selects a single stripe.
 func (d *drawnScenario) ensureSeveralStripes() {
-	text := d.network.String()
-	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(d.network.String()), scenario.Overrides{})
 	if err != nil {
 		panic(err)
 	}
@@ -256,8 +274,7 @@ func (d *drawnScenario) ensureSeveralStripes() {
 		panic(err)
 	}
 	if availability.GetStripeCount(config) == 1 {
-		d.network.Reset()
-		d.network.WriteString(strings.Replace(text, "stripes = 0", "stripes = 4", 1))
+		d.editNetwork("stripes = 0", "stripes = 4")
 	}
 }
 

@@ -25,6 +25,8 @@ type Plan struct {
 	FullNodeCount int
 	Labs          []LabKind
 	StripeCount   int
+	// FragmentCount is 1 if it is 0.
+	FragmentCount int
 	RoundCount    uint64
 	Period        time.Duration
 	// MaxLatency bounds the one-way latency of a link.

@@ -46,7 +46,7 @@ func TestScenarioSeeds(t *testing.T) {
 	var total seedFigures
 	runSeeds(t, 30, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawScenario(seed, *fullNodeCount)
-		if !pattern.MatchString(drawn.getText()) {
+		if drawn.setFragments(drawFragmentSettings(seed)); !pattern.MatchString(drawn.getText()) {
 			return "", errSkipped
 		}
 		if trace != nil {

@@ -26,6 +26,7 @@ func TestShortScenariosPass(t *testing.T) {
 			for seed := range uint64(20) {
 				checkScenario(t, path, scenario.Overrides{Seed: &seed})
 			}
+			checkScenario(t, path, scenario.Overrides{Settings: map[string]any{"fragment_count": 3, "result_bits": 2}})
 		})
 	}
 }

@@ -54,6 +54,7 @@ func TestSeeds(t *testing.T) {
 	var results []Result
 	runSeeds(t, 100, func(seed uint64, trace io.Writer) (string, error) {
 		plan := drawPlan(seed, *fullNodeCount, *attackKind)
+		plan.FragmentCount, _ = drawFragmentSettings(seed)
 		if trace != nil {
 			fmt.Fprintf(trace, "%+v\n", plan)
 		}

@@ -49,7 +49,8 @@ func Run(plan Plan, trace io.Writer) Result { return newSimulation(plan, trace).
 
 func newSimulation(plan Plan, trace io.Writer) *simulation {
 	s := &simulation{network: testnetwork.New(len(plan.Labs), plan.FullNodeCount, func(file *genesis.File) {
-		file.Name, file.Model = fmt.Sprint("seed ", plan.Seed), buildModel(file.Model.ParameterCount(), 1)
+		file.Settings.FragmentCount = max(plan.FragmentCount, 1)
+		file.Name, file.Model = fmt.Sprint("seed ", plan.Seed), buildModel(file.Model.ParameterCount()*file.Settings.FragmentCount, file.Settings.FragmentCount)
 		file.Settings.RoundPeriod, file.Settings.Stripes = genesis.Duration(plan.Period), plan.StripeCount
 	})}
 	s.world, s.Plan = newWorld(plan.Seed, s.network.Config, trace), plan.resolveTargets(s.network.Config)
