@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
@@ -21,7 +22,7 @@ const (
 	LabAbsent = "absent"
 	// LabDisconnected: its own node was down or in a cut-off minority when the round closed, or returned too late to upload.
 	LabDisconnected = "disconnected"
-	// LabRecovering: its node lost the update with its disk, or could not know whether an earlier process had signed in the round.
+	// LabRecovering: its node lost the update or the model with its disk, or could not know whether an earlier process had signed in the round.
 	LabRecovering = "recovering"
 )
 
@@ -64,6 +65,22 @@ func (h *History) getUploadTime(node int, round uint64) time.Duration {
 // getDownloadTime returns the least time in which the downlink of node carries the aggregate of round.
 func (h *History) getDownloadTime(node int, round uint64) time.Duration {
 	return getTransferTime(8*float64(modelstore.GetAggregateSize(h.GetConfig(round), round)), h.scenario.GetNodeSettings(node).DownloadMbit)
+}
+
+// findCatchUpEnd returns until when a node that is downloading a checkpoint at the time at is excused, or 0. That applies only if its
+// downlink cannot carry the checkpoint within FinalityLimit. The node then has twice that transfer time, for the aggregates since.
+func (h *History) findCatchUpEnd(node int, at Time) (end Time) {
+	for _, start := range h.nodes[node].uncleanStarts {
+		if !start.IsRolledBack && node < len(h.GetConfig(1).Members) {
+			continue
+		}
+		byteCount := model.GetCheckpointSize(h.GetConfig(start.openRound), start.openRound)
+		transferTime := getTransferTime(8*float64(byteCount), h.scenario.GetNodeSettings(node).DownloadMbit)
+		if transferTime > FinalityLimit && start.Time <= at && at < start.Time.add(2*transferTime) {
+			end = start.Time.add(2 * transferTime)
+		}
+	}
+	return end
 }
 
 func (h *History) accountForLabs(round *roundHistory) roundAccount {
@@ -129,6 +146,8 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 	case index >= len(h.GetConfig(1).Members) && node.firstOpening.add(reconnectionTime) > limit:
 		return LabDisconnected // An added lab's first catch-up ends at any time of a round.
 	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start uncleanStart) bool { return h.mustAbstain(start, round, firstCut) }):
+		return LabRecovering
+	case !isPublished && (steps.open == 0 || steps.open > limit) && h.findCatchUpEnd(index, limit) != 0:
 		return LabRecovering
 	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained > limit:
 		return LabLate

@@ -37,3 +37,30 @@ func TestOldDiskBehindALongPartitionCostsNoRoundAfterTheHealing(t *testing.T) {
 		}
 	})
 }
+
+// The checkpoint takes 128 s, or four rounds. A node that started it again after the power loss would miss the limit of twice that time.
+func TestLabWithAnEmptyDiskResumesItsFragmentsAndDelaysNoRound(t *testing.T) {
+	t.Parallel()
+	const network = `
+		labs = 8
+		full_nodes = 4
+		rounds = 16
+		genesis = {round_period = "30s", fragment_count = 8, update_bits = 1, result_bits = 2}
+		model = {parameters = 40_000_000, trainer = "synthetic"}
+		link = [{round_trip = "100ms"}, {nodes = "7", download_mbit = 20, inbound = false}]
+		publish = [{advised = true}]
+		expect = [{nodes = "7", rounds = "12-", outcome = "accept"}]
+		fault = [
+		  {kind = "kill", nodes = "7", round = 3, offset = "5s", duration = "1s", disk = "empty"},
+		  {kind = "power_loss", nodes = "7", round = 7, offset = "1s", duration = "1s"},
+		]`
+	report, err := simulateText(t.Context(), network, nil)
+	if err != nil || len(report.Violations) > 0 {
+		t.Fatalf("got the error %v and the report %+v, expected no violation", err, report)
+	}
+	for _, round := range report.Rounds[1:] {
+		if seconds := round.DeadlineToModelSeconds.P50; seconds > report.Rounds[1].DeadlineToModelSeconds.P50+1 {
+			t.Errorf("the median node holds the model of round %d %.1f s after the deadline", round.Round, seconds)
+		}
+	}
+}

@@ -26,7 +26,10 @@ func TestShortScenariosPass(t *testing.T) {
 			for seed := range uint64(20) {
 				checkScenario(t, path, scenario.Overrides{Seed: &seed})
 			}
-			checkScenario(t, path, scenario.Overrides{Settings: map[string]any{"fragment_count": 3, "result_bits": 2}})
+			// Each of three fragments has the size for which the scenario's links and times were chosen.
+			fragmented := loadScenario(t, path, scenario.Overrides{Settings: map[string]any{"fragment_count": 3, "result_bits": 2}})
+			fragmented.Model.Parameters *= 3
+			checkLoadedScenario(t, fragmented)
 		})
 	}
 }
@@ -76,11 +79,19 @@ func TestAdversaryScriptHasEveryKind(t *testing.T) {
 	}
 }
 
-func checkScenario(t *testing.T, path string, overrides scenario.Overrides) {
+func loadScenario(t *testing.T, path string, overrides scenario.Overrides) *scenario.Scenario {
 	s, err := scenario.Load(path, overrides)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return s
+}
+
+func checkScenario(t *testing.T, path string, overrides scenario.Overrides) {
+	checkLoadedScenario(t, loadScenario(t, path, overrides))
+}
+
+func checkLoadedScenario(t *testing.T, s *scenario.Scenario) {
 	run, err := newScenarioRun(s, nil)
 	if err != nil {
 		t.Fatal(err)
