@@ -1,6 +1,6 @@
 # Receivers that withhold chunks multiply an upload, and cost a slow lab its update or a backoff
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the delivery, in the simulator.
 
@@ -12,15 +12,7 @@ Receivers that were paused or partitioned cost no update in 30 other networks.
 The upload can then outlast a quarter of the grace period, which starts a backoff at once, or all of it. One of the three losses came earlier than that, and was not traced.
 The lab usually avoids those receivers from the next round on, but some networks needed 3 to 4 copies in every round.
 
-**Tried.** Behind a backlog, the lab withdraws its other offers of a chunk that it sends again.
+**Fix.** Holders report their failed sources to the labs while the upload runs, and a lab repairs a chunk through one receiver at a time.
+[The journal](../withholding-receivers.md) has the options and the limit that remains.
 
-| The offers return | Networks with a loss | With a backoff | Mean copies |
-|---|---|---|---|
-| They are not withdrawn | 3 | 10 | 1.66 |
-| After the estimated transfer time | 2 | 10 | 1.59 |
-| To a neighbour that has been idle for 1.5 s | 0 | 9 | 1.60 |
-| Once the receiver has announced the chunk | 0 | 4 | 1.47 |
-
-None is in the code. With the last, a second faulty node could keep one chunk from all holders by requesting it again and again. The other two gain too little to tell from chance.
-
-**Test.** `TestWithholdingReceiversCostASlowLabNoUpdateAndNoBackoff` is an expected failure.
+**Test.** `TestWithholdingReceiversCostASlowLabNoUpdateAndNoBackoff`.

@@ -3,8 +3,6 @@ package dispersal_test
 import (
 	"fmt"
 	"testing"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // See journal/bugs/bug-withholding-receivers-multiply-an-upload.md.
@@ -18,18 +16,25 @@ model = {parameters = %d, trainer = "synthetic"}
 publish = [{median = "1s"}, {nodes = "light", advised = true, median = "0s"}]
 host = [{false_refusal_rate = 0.0}, {nodes = "light", neighbors = "1-2"}]
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "300ms"}, {nodes = "light", upload_mbit = 1, inbound = false}]
-adversary = [{kind = %q, nodes = "1-2"}]
+adversary = [{kind = %q, nodes = "1-2", factor = %d}]
 `
-	for _, test := range []struct{ name, text, failurePattern string }{
-		{"update", fmt.Sprintf(format, 307, "3m", 4, 17_252_396, "fetch_only"), "lost were those of labs 7, the first as rejected"},
-		{"backoff", fmt.Sprintf(format, 310, "1m", 2, 3_833_865, "silent"), "does not await honest lab 7"},
+	for name, test := range map[string]struct {
+		text      string
+		maxCopies float64
+	}{
+		"update":                     {fmt.Sprintf(format, 307, "3m", 4, 17_252_396, "fetch_only", 0), 1.25},
+		"backoff":                    {fmt.Sprintf(format, 310, "1m", 2, 3_833_865, "silent", 0), 1.5},
+		"false reports":              {fmt.Sprintf(format, 307, "3m", 4, 17_252_396, "fetch_only", 1), 1.5},
+		"false reports and requests": {fmt.Sprintf(format, 310, "1m", 2, 3_833_865, "fetch_only", 2), 2},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, test.failurePattern, func(t *testing.T) {
-				if report := simulateScenario(t, 2, test.text); len(report.Violations) > 0 {
-					t.Errorf("the violations are %v, expected none", report.Violations)
+		t.Run(name, func(t *testing.T) {
+			report := simulateScenario(t, 2, test.text)
+			requireAllAccepted(t, report)
+			for _, round := range report.Rounds {
+				if copies := round.LightBytesSent.Max / float64(round.UpdateBytes); copies > test.maxCopies {
+					t.Errorf("the lab sends %.2f copies in round %d, expected at most %v", copies, round.Round, test.maxCopies)
 				}
-			})
+			}
 		})
 	}
 }

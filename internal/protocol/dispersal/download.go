@@ -45,6 +45,8 @@ type downloads struct {
 	// backlog is the priority that used up the link in the last step, or priorityNone. Later ones were not requested.
 	backlog priority
 	meter   rateMeter
+	// failedHolders is the last Message.FailedHolders.
+	failedHolders []byte
 
 	// interest is the union of all missing sets so far.
 	interest     update.ChunkSet
@@ -85,7 +87,7 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 	// A lab supplies only what no holder can, because its uplink may be slow. A chunk that a holder has failed to deliver counts as
 	// a first copy, because otherwise each faulty holder could delay it by one timeout.
 	offered := d.missing[p.id] &^ d.entries[p.id].pending & *d.getAvailable(p, p.id)
-	candidates := d.removeOffered(p.id, offered)
+	candidates := d.removeOfferedBy(sourceUntried, p.id, d.removeOffered(p.id, offered))
 	// On a link far below its capacity the holders' uplinks may be the limit, and a light node's has no other use.
 	if !p.isFull && (d.linkMbit < d.Config.CapacityMbit(d.Self) || d.meter.isUnderused) {
 		candidates = offered

@@ -85,12 +85,14 @@ type Message struct {
 	ClosingProof, Reveal []byte
 	// Progress, between full nodes, is a bitmap of the participants of whose updates the sender has stored more since it last said so.
 	Progress []byte
+	// FailedHolders, from a full node, is a bitmap of the participants that have announced chunks to it and not delivered them.
+	FailedHolders []byte
 }
 
-func (m *Message) getFields() ([2]*bool, [4]*uint64, [6]*[]byte) {
+func (m *Message) getFields() ([2]*bool, [4]*uint64, [7]*[]byte) {
 	return [...]*bool{&m.IsHello, &m.IsReply},
 		[...]*uint64{(*uint64)(&m.Interest), (*uint64)(&m.FirstCopies), &m.TransferMilliseconds, &m.ReceivedCount},
-		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal, &m.Progress}
+		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal, &m.Progress, &m.FailedHolders}
 }
 
 // Encode returns the message's wire form, or nil if it has nothing but a round.

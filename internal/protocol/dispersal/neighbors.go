@@ -159,6 +159,8 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	switch {
 	case isIsolated || r.deliveries.starvedChunks != 0 || (r.publisher.isUploading() && own.attemptCount > 0):
 		addedCount = maxTemporaryNeighbors
+	case r.publisher.needsMoreReceivers() && len(m.temporary) < maxTemporaryNeighbors:
+		addedCount = maxTemporaryNeighbors - len(m.temporary)
 	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.GetResolved().Has(lattice.Slot(r.Self))):
 		addedCount, own.nextReadBack = 1, now+2*(now-own.releasedAt)
 	default:

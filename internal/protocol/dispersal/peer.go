@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -24,6 +25,8 @@ type peer struct {
 	// plannedCount is the number of its first copies in the first attempt, and failureCount that of the attempts in which it left any unacknowledged.
 	plannedCount, failureCount int
 	receiverState              receiverState
+	// reportedHolders is the union of its Message.FailedHolders.
+	reportedHolders lattice.Bits
 	// transferTime is the one that it has reported.
 	transferTime time.Duration
 	// hasSentProof bounds the closing proofs that it makes this node verify.
@@ -41,8 +44,8 @@ type link struct {
 	available []update.ChunkSet
 	// firstCopies are the FirstCopies of the peer.
 	firstCopies update.ChunkSet
-	// These are chunks of the own payload: its first copies, those that it may request, the first copies that it has requested,
-	// and all that it was sent.
+	// These are chunks of the own payload: its first copies, those that it may request, the first copies that it has requested
+	// with the further copies that it has begun to get, and all that it was sent.
 	assigned, offered, claimed, sentOwn update.ChunkSet
 	ownRequestCount                     int
 	// A slow upload of the peer's own payload does not hold up the requests for what it relays.
@@ -54,7 +57,7 @@ type link struct {
 	unreportedCount int
 	// activeAt is when the link opened or a chunk last moved.
 	activeAt time.Duration
-	// lastMessageAt is when its last message arrived, and sentAt the step of the last message to it.
+	// lastMessageAt is when its last message or segment arrived, and sentAt the step of the last message to it.
 	lastMessageAt, sentAt time.Duration
 	outbox                Message
 }
@@ -83,7 +86,7 @@ func (r *Round) addPeer(now time.Duration, id genesis.Participant) {
 		return
 	}
 	if r.peersByID[id] == nil {
-		r.peersByID[id] = &peer{id: id, isFull: r.Config.IsFull(id)}
+		r.peersByID[id] = &peer{id: id, isFull: r.Config.IsFull(id), reportedHolders: lattice.NewBits(len(r.entries))}
 	}
 	p, payloadCount := r.peersByID[id], 1
 	if p.isFull && r.isFull() {
@@ -131,6 +134,9 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.deliveries.receiveProgress(p, message.Progress); err != nil {
 		return err
 	}
+	if err := r.publisher.receiveFailedHolders(p, message.FailedHolders); err != nil {
+		return err
+	}
 	if message.IsHello {
 		r.downloads.cancelRequests(p)
 		clear(p.available)
@@ -145,6 +151,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 			r.publisher.reassignUnclaimedChunks(p)
 		}
 		p.outbox.FirstCopies, p.outbox.Announcements = p.assigned, nil
+		p.outbox.FailedHolders = r.downloads.failedHolders
 		r.advisor.receiveTransferTime(p, message.TransferMilliseconds)
 		r.sendClosing(p)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -15,6 +16,8 @@ type publisher struct {
 	*roundState
 	// publication is nil until Release.
 	publication *publication
+	// reportCounts holds the number of neighbours that have reported each full node as a failed holder.
+	reportCounts map[genesis.Participant]int
 }
 
 type uploadState uint8
@@ -34,6 +37,8 @@ type publication struct {
 	releasedAt time.Duration
 	// acknowledged chunks are announced by a neighbour.
 	acknowledged update.ChunkSet
+	// reserved chunks are those of reserveChunk.
+	reserved     update.ChunkSet
 	attemptCount int
 	// activeAt is when a first copy was last requested, under way or acknowledged.
 	activeAt time.Duration
@@ -153,7 +158,9 @@ func (pub *publisher) advancePublication(now time.Duration) {
 			acknowledged = pub.Geometry.GetAllChunks()
 		}
 		for _, p := range pub.fullPeers {
-			pub.offerChunks(p, acknowledged)
+			if pub.offerChunks(p, acknowledged&^own.reserved); pub.isIdle(now, p) {
+				pub.offerChunks(p, acknowledged)
+			}
 		}
 	}
 }

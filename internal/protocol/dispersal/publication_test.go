@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -226,5 +227,46 @@ func TestNeighborsThatRequestEveryChunkMakeNoReceiverAvoided(t *testing.T) {
 	f.openNextRound()
 	if index := slices.IndexFunc(peers[2:], f.machine.IsSlowPeer); index >= 0 {
 		t.Errorf("the lab avoids neighbour %d", peers[2+index])
+	}
+}
+
+func TestFurtherCopyGoesToOneBusyNeighborAndThenToIdleOnes(t *testing.T) {
+	f, peers := newLab(t)
+	f.announce(peers[0], allChunks, f.Self)
+	f.advance(2 * time.Second)
+	requestChunks := func(peer genesis.Participant, chunks update.ChunkSet) {
+		f.receive(peer, Message{Requests: listSegments(chunks, f.Self)})
+		f.advance(100 * millisecond)
+	}
+	requestChunks(peers[1], 0b01)
+	requestChunks(peers[2], 0b10)
+	if requestChunks(peers[1], 0b10); f.sentCounts[peers[1]] != 1 {
+		t.Fatalf("node %d was sent %d chunks, expected 1", peers[1], f.sentCounts[peers[1]])
+	}
+	// The receiver of the chunk requests it again and again.
+	for range 20 {
+		requestChunks(peers[2], 0b10)
+	}
+	if requestChunks(peers[1], 0b10); f.sentCounts[peers[1]] != 2 {
+		t.Errorf("node %d was sent %d chunks after an idle time, expected 2", peers[1], f.sentCounts[peers[1]])
+	}
+}
+
+// The fixture has f = 5, and the lab has 6 base neighbours.
+func TestOnlyMostNeighborsReportsMoveFirstCopies(t *testing.T) {
+	f, peers := newLab(t)
+	failed := lattice.NewBits(labCount)
+	failed.Add(lattice.Slot(peers[0]))
+	report := Message{FailedHolders: failed.AppendBitmap(nil, labCount)}
+	for _, peer := range slices.Concat(peers[1:], peers[1:]) {
+		f.receive(peer, report)
+	}
+	if f.advance(300 * millisecond); f.findPeer(peers[0]).assigned == 0 || len(f.neighbors) != len(peers)+maxTemporaryNeighbors {
+		t.Fatalf("after 5 reports the lab has %d neighbours, and assigns %#x to node %d", len(f.neighbors), f.findPeer(peers[0]).assigned, peers[0])
+	}
+	f.connect(f.neighbors[len(peers)])
+	f.receive(f.neighbors[len(peers)], report)
+	if f.advance(300 * millisecond); f.findPeer(peers[0]).assigned != 0 {
+		t.Errorf("after 6 reports the lab assigns %#x to node %d, expected nothing", f.findPeer(peers[0]).assigned, peers[0])
 	}
 }

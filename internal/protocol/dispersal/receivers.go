@@ -1,10 +1,12 @@
 package dispersal
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -25,7 +27,7 @@ const (
 )
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
-// Neighbours that are avoided or have failed rank last, and so, after a failed attempt, do those that may be frozen.
+// Neighbours that are distrusted, avoided or have failed rank last, and so, after a failed attempt, do those that may be frozen.
 func (pub *publisher) assignFirstCopies() {
 	own := pub.publication
 	unassigned := pub.entries[pub.Self].stored &^ own.acknowledged
@@ -44,6 +46,9 @@ func (pub *publisher) assignFirstCopies() {
 			if own.attemptCount == 0 && pub.machine.isAvoided(p.id) || own.attemptCount > 0 && p.lastMessageAt < own.releasedAt {
 				rank += pub.Layout.GetNodeCount()
 			}
+			if pub.isDistrusted(p) {
+				rank += 2 * pub.Layout.GetNodeCount()
+			}
 			// A fast holder passes its first copies on sooner, and serves most other holders if it has the chunks first.
 			load := float64(p.assigned.Count()+1) / pub.Config.CapacityMbit(p.id)
 			if cost := float64(rank+p.failureCount*pub.Layout.GetNodeCount()) + load/(load+1); best == nil || cost < bestCost {
@@ -57,7 +62,7 @@ func (pub *publisher) assignFirstCopies() {
 		best.outbox.FirstCopies |= 1 << index
 		// After a failure any holder may claim the chunk. Otherwise each silent neighbour could cost one more attempt.
 		for _, p := range candidates {
-			if own.attemptCount > 0 && p.receiverState == receiverTrusted {
+			if own.attemptCount > 0 && p.receiverState == receiverTrusted && !pub.isDistrusted(p) {
 				pub.offerChunks(p, 1<<index)
 			}
 		}
@@ -72,18 +77,29 @@ func (pub *publisher) assignFirstCopies() {
 // reassignUnclaimedChunks gives opened, which has just opened the round, its share. Otherwise the first one to open it
 // keeps all chunks (journal/fetch-rule.md).
 func (pub *publisher) reassignUnclaimedChunks(opened *peer) {
-	isReplacement := pub.isUploading() && pub.publication.attemptCount > 0 && slices.Contains(pub.machine.temporary, opened.id)
-	if !isReplacement && !(pub.isUploading() && slices.Contains(pub.machine.base, opened.id)) {
+	if !pub.isUploading() || !slices.Contains(pub.machine.base, opened.id) && !(pub.needsMoreReceivers() && slices.Contains(pub.machine.temporary, opened.id)) {
 		return
 	}
 	for _, p := range pub.fullPeers {
-		// After a restart the neighbours open one by one, and each would relay all that it was ever assigned.
-		if pub.publication.attemptCount == 0 {
-			pub.rejectChunks(p, pub.Self, p.assigned&p.offered&^p.claimed)
+		if pub.isDisputed() {
+			pub.withdrawFirstCopies(p, ^p.sentOwn)
+		} else if pub.publication.attemptCount == 0 {
+			// After a restart the neighbours open one by one, and each would relay all that it was ever assigned.
+			pub.withdrawFirstCopies(p, ^p.claimed)
 		}
 		p.assigned &= p.claimed
 	}
 	pub.assignFirstCopies()
+}
+
+// isDisputed reports whether a neighbour of a light node has reported another one as a failed holder. One of the two may be faulty, and
+// further receivers lower its share of the upload.
+func (pub *publisher) isDisputed() bool {
+	return !pub.isFull() && slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return pub.reportCounts[p.id] > 0 })
+}
+
+func (pub *publisher) needsMoreReceivers() bool {
+	return pub.isUploading() && (pub.publication.attemptCount > 0 || pub.isDisputed())
 }
 
 // claimChunk reports whether a request of receiver is for a first copy. The chunk is then assigned to receiver, and the other offers of it are
@@ -138,7 +154,7 @@ func (pub *publisher) markSlowReceivers() {
 
 func (pub *publisher) avoidSlowReceivers() {
 	for _, p := range pub.fullPeers {
-		if p.receiverState == receiverSlow {
+		if p.receiverState == receiverSlow || !pub.isFull() && pub.isDistrusted(p) {
 			pub.machine.avoidedUntil[p.id] = pub.Round + minAvoidedRounds + pub.machine.random.Uint64N(minAvoidedRounds)
 		}
 	}
@@ -153,4 +169,55 @@ func (m *Machine) IsSlowPeer(id genesis.Participant) bool {
 	}
 	p := m.round.findPeer(id)
 	return m.isAvoided(id) || (p != nil && (p.receiverState == receiverSlow || p.asHolder.state == sourceFailed))
+}
+
+// receiveFailedHolders takes a Message.FailedHolders, and moves the unsent first copies of the receivers that it makes distrusted.
+func (pub *publisher) receiveFailedHolders(reporter *peer, bitmap []byte) error {
+	if len(bitmap) == 0 {
+		return nil
+	}
+	failed := lattice.NewBits(len(pub.entries))
+	if !reporter.isFull || !failed.ParseBitmap(bitmap, len(pub.entries)) {
+		return fmt.Errorf("bitmap of failed holders with %d bytes is invalid for %d members, or from a light node", len(bitmap), len(pub.entries))
+	}
+	for slot := range failed.Without(reporter.reportedHolders).All() {
+		reporter.reportedHolders.Add(slot)
+		pub.reportCounts[genesis.Participant(slot)]++
+		if p := pub.findPeer(genesis.Participant(slot)); p != nil && pub.isUploading() && pub.isDistrusted(p) {
+			pub.withdrawFirstCopies(p, ^p.sentOwn)
+		}
+	}
+	return nil
+}
+
+// isDistrusted reports whether f+1 nodes, or most of the lab's possible neighbours, have reported p as a failed holder. With a lower
+// threshold, false reports would direct the upload to the faulty nodes (journal/withholding-receivers.md).
+func (pub *publisher) isDistrusted(p *peer) bool {
+	return pub.reportCounts[p.id] > min(pub.Config.FaultBound(), (len(pub.machine.base)+maxTemporaryNeighbors)/2)
+}
+
+// withdrawFirstCopies ends the assignment to p of those of chunks that are unacknowledged.
+func (pub *publisher) withdrawFirstCopies(p *peer, chunks update.ChunkSet) {
+	chunks &= p.assigned &^ pub.publication.acknowledged
+	pub.rejectChunks(p, pub.Self, p.offered&chunks)
+	p.assigned, p.claimed = p.assigned&^chunks, p.claimed&^chunks
+}
+
+// reserveChunk runs when a light node sends receiver a further copy of chunk. All holders request a chunk that its first receiver
+// withholds, and they can get it from receiver, so their offers are withdrawn. An idle neighbour keeps or regains its offers, because
+// receiver may withhold the chunk too.
+func (pub *publisher) reserveChunk(now time.Duration, receiver *peer, chunk update.ChunkSet) {
+	if pub.isFull() || pub.publication == nil || receiver.claimed&chunk != 0 {
+		return
+	}
+	receiver.claimed, pub.publication.reserved = receiver.claimed|chunk, pub.publication.reserved|chunk
+	for _, p := range pub.fullPeers {
+		if !pub.isIdle(now, p) {
+			pub.rejectChunks(p, pub.Self, p.offered&chunk&^p.claimed)
+		}
+	}
+}
+
+func (pub *publisher) isIdle(now time.Duration, p *peer) bool {
+	return len(p.flight.sentAt) == 0 && now >= p.flight.progressAt+pub.timing.ChunkTimeout()+pub.getSegmentTime()
 }

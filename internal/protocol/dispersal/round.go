@@ -165,7 +165,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 		order: listUpdateOrder(options.Config, options.Round), lastStep: now,
 	}
 	state := &r.roundState
-	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
+	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state, reportCounts: map[genesis.Participant]int{}}, &advisor{roundState: state}
 	r.downloads = &downloads{roundState: state, holders: r.holders}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
 	r.uploads.window = sendWindow{roundState: state, publisher: r.publisher}

@@ -17,8 +17,12 @@ const (
 
 // removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
 func (r *roundState) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
+	return r.removeOfferedBy(sourceReliable, participant, chunks)
+}
+
+func (r *roundState) removeOfferedBy(state sourceState, participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
 	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
-		if p := r.fullPeers[index]; p.asHolder.state == sourceReliable && p.id != participant {
+		if p := r.fullPeers[index]; p.asHolder.state == state && p.id != participant {
 			chunks &^= p.available[participant]
 		}
 	}

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// The load may reach uploadFactor times the window, so that the window also grows on a slow path. While no own upload needs the
-	// uplink, it may reach forwardingFactor times.
+	// The load may reach uploadFactor times the window, so that the window also grows on a slow path. While no own upload needs a full
+	// node's uplink, it may reach forwardingFactor times.
 	uploadFactor, forwardingFactor = 2, 8
 	// A sample lasts at least minSampleShare of timing.WindowDelay, so that the burst of a traffic shaper does not count as the rate.
 	// Its older half is forgotten once it has maxSampleCount segments and lasts twice that delay.
@@ -95,7 +95,7 @@ func (w *sendWindow) getLoad(p *peer) int {
 // hasRoom reports whether a further batch may be sent to p.
 func (w *sendWindow) hasRoom(p *peer) bool {
 	factor := forwardingFactor
-	if w.publisher.isUploading() {
+	if w.publisher.isUploading() || !w.isFull() {
 		factor = uploadFactor
 	}
 	return w.getLoad(p) <= max(factor*w.machine.measurements.WindowBytes/w.Geometry.SegmentBytes, 1)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -151,7 +152,7 @@ func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, seg
 	if r.scheduleStep(now); p == nil {
 		return
 	}
-	p.unreportedCount++
+	p.unreportedCount, p.lastMessageAt = p.unreportedCount+1, now
 	if s := p.getSource(key.participant); !isExpected {
 		r.downloads.failRequest(now, p, key)
 	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {
@@ -239,12 +240,39 @@ func (d *downloads) releaseRequest(key segmentKey) {
 func (d *downloads) expireRequests(now time.Duration) {
 	d.holderRequests.SetProcessingDelay(d.timing.ProcessingDelay)
 	d.labRequests.SetProcessingDelay(d.timing.ProcessingDelay)
-	for _, request := range append(d.holderRequests.Expire(now), d.labRequests.Expire(now)...) {
+	expired := append(d.holderRequests.Expire(now), d.labRequests.Expire(now)...)
+	// A busy link raises the timeout, but delays no control message. A holder that is silent while others are not has stopped.
+	silentSince := d.meter.lastInputAt - d.timing.ChunkTimeout()
+	for _, p := range d.fullPeers {
+		if p.lastMessageAt < silentSince {
+			expired = append(expired, d.holderRequests.ExpirePeer(p.id, silentSince)...)
+		}
+	}
+	for _, request := range expired {
 		d.recordFailure(d.findPeer(request.Peer), request.Key)
 	}
 	d.updateLossDelay()
 	d.markBottlenecks()
 	d.hedgeRequests(now)
+	d.reportFailedHolders()
+}
+
+// reportFailedHolders tells the labs which holders should get no further first copies.
+func (d *downloads) reportFailedHolders() {
+	failed := lattice.NewBits(len(d.entries))
+	for _, p := range d.fullPeers {
+		if p.asHolder.state == sourceFailed {
+			failed.Add(lattice.Slot(p.id))
+		}
+	}
+	if bitmap := failed.AppendBitmap(nil, len(d.entries)); !failed.IsEmpty() && !slices.Equal(bitmap, d.failedHolders) {
+		d.failedHolders = bitmap
+		for _, p := range d.peers {
+			if p.isOpen && (d.entries[p.id].state == stateUnknown || d.missing[p.id] != 0) {
+				p.outbox.FailedHolders = bitmap
+			}
+		}
+	}
 }
 
 func (d *downloads) cancelRequests(p *peer) {

@@ -146,3 +146,21 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "60ms"}, {nodes 
 		t.Run(name, func(t *testing.T) { requireAcceptedWithin(t, simulateScenario(t, 3, text).Rounds[1:], 5, 60) })
 	}
 }
+
+// Three holders acknowledge first copies and freeze, while saturated links have raised the request timeout beyond the grace period.
+// See journal/bugs/bug-frozen-holder-outlasts-short-grace.md.
+func TestHoldersThatFreezeOnSaturatedLinksCostNoUpdate(t *testing.T) {
+	const format = `
+seed = %d
+labs = 16
+full_nodes = 10
+genesis = {round_period = "12s", link_mbit = 4}
+model = {parameters = 66_666, trainer = "synthetic"}
+link = [{upload_mbit = 4, download_mbit = 4, round_trip = "100ms"}, {nodes = "light", inbound = false}]
+publish = [{rounds = "2", before_deadline = "2s"}]
+fault = [{kind = "pause", nodes = "1-3", round = 2, trigger = "publish", offset = "400ms", duration = "15s"}]
+`
+	for _, seed := range []int{8, 11, 14, 18, 19} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 2, fmt.Sprintf(format, seed))) })
+	}
+}

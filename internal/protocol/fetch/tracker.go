@@ -287,14 +287,28 @@ func (t *Tracker[K]) Expire(now time.Duration) []Request[K] {
 			w.overdueCount--
 		}
 		for w.overdueCount < len(w.requests) && now >= t.getOverdueTime(w) {
-			overdue := w.requests[w.overdueCount]
-			t.releaseRequest(w, overdue)
-			w.overdueCount++
-			w.sizeBytes = t.options.MinWindowBytes
-			expired = append(expired, Request[K]{Peer: w.peer, Key: overdue.key})
+			expired = append(expired, t.expireOldest(w))
 		}
 	}
 	return expired
+}
+
+// ExpirePeer is Expire for all requests to peer, whatever the timeout, if the oldest pending one was sent before sentBefore.
+func (t *Tracker[K]) ExpirePeer(peer genesis.Participant, sentBefore time.Duration) (expired []Request[K]) {
+	if w := t.windows[peer]; w != nil && w.overdueCount < len(w.requests) && w.requests[w.overdueCount].sentAt < sentBefore {
+		for w.overdueCount < len(w.requests) {
+			expired = append(expired, t.expireOldest(w))
+		}
+	}
+	return expired
+}
+
+func (t *Tracker[K]) expireOldest(w *window[K]) Request[K] {
+	overdue := w.requests[w.overdueCount]
+	t.releaseRequest(w, overdue)
+	w.overdueCount++
+	w.sizeBytes = t.options.MinWindowBytes
+	return Request[K]{Peer: w.peer, Key: overdue.key}
 }
 
 // GetNextTick returns the next time at which Expire has an effect or, after now, a peer's backoff ends.

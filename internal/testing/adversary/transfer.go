@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -65,12 +66,14 @@ func (t *Transfer) CloseRound() {
 	t.Protocol.CloseRound()
 }
 
-// Receive makes fetch_only request every chunk that a full neighbour has, whether or not the node lacks it.
+// Receive makes fetch_only request every chunk that a full neighbour has, whether or not the node lacks it. From Factor 2 on, that includes light nodes.
 func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
 	t.now = now
 	message, err := dispersal.DecodeMessage(data)
-	isFromHolder := err == nil && message.Round == t.options.Round && t.options.Config.IsFull(peer)
-	if isFromHolder && t.startAttack(scenario.AdversaryFetchOnly) != nil {
+	if err != nil || message.Round != t.options.Round {
+		return t.Protocol.Receive(now, peer, data)
+	}
+	if attack := t.startAttack(scenario.AdversaryFetchOnly); attack != nil && (t.options.Config.IsFull(peer) || attack.Factor >= 2) {
 		reply := dispersal.Message{Round: message.Round}
 		if message.IsHello || message.IsReply {
 			reply.Interest, t.requestCounts[peer] = t.options.Geometry.GetAllChunks(), 0
@@ -124,6 +127,7 @@ func (t *Transfer) Ready() dispersal.Ready {
 	t.staggerReveals(&ready)
 	for index := range ready.Messages {
 		t.alterReveal(&ready.Messages[index])
+		t.accuseHonestHolders(&ready.Messages[index])
 	}
 	ready.Messages = slices.DeleteFunc(ready.Messages, func(message machine.Message) bool { return message.Data == nil })
 	ready.Messages = append(ready.Messages, machine.Take(&t.greedyOutput).Messages...)
@@ -180,5 +184,22 @@ func (t *Transfer) alterReveal(outgoing *machine.Message) {
 	if t.startAttack(scenario.AdversaryWithholdKey) != nil {
 		message.Reveal = nil
 	}
+	outgoing.Data = message.Encode()
+}
+
+// accuseHonestHolders makes fetch_only, from Factor 1 on, report all correct full nodes as failed holders, and none of its colluders.
+func (t *Transfer) accuseHonestHolders(outgoing *machine.Message) {
+	message, err := dispersal.DecodeMessage(outgoing.Data)
+	if attack := t.startAttack(scenario.AdversaryFetchOnly); err != nil || attack == nil || attack.Factor < 1 {
+		return
+	}
+	memberCount := len(t.options.Config.Members)
+	accused := lattice.NewBits(memberCount)
+	for _, id := range t.options.Config.FullNodes {
+		if !t.factory.Scenario.IsByzantine(int(id), t.options.Round) {
+			accused.Add(lattice.Slot(id))
+		}
+	}
+	message.FailedHolders = accused.AppendBitmap(nil, memberCount)
 	outgoing.Data = message.Encode()
 }
