@@ -18,4 +18,6 @@ Using that rate for the second attempt too changed nothing.
 
 **Fix.** A round waits for an update while it arrives, so a wrong prediction costs time and no update. The rate and the partial fix are deleted: the lead follows the longest of the last 8 uploads.
 
-**Tests.** `TestFirstSlowUploadLosesNoUpdate` and `TestLeadFollowsTheLongestOfTheLastEightUploads`.
+In the simulator, 2 to 8 labs on one uplink of 2 to 100 Mbit/s lose no update and get no backoff when they first publish in turn and then together as advised.
+
+**Tests.** `TestAdvisedLabsOnASharedUplinkLoseNoUpdate`, `TestFirstSlowUploadLosesNoUpdate` and `TestLeadFollowsTheLongestOfTheLastEightUploads`.

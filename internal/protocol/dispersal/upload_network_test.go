@@ -83,3 +83,37 @@ fault = [{kind = "kill", nodes = "4", round = 1, trigger = "publish", offset = "
 		})
 	}
 }
+
+// Until round 9 the labs publish in turn, so each measures the whole uplink. Then they all publish as advised, and so together.
+// See journal/bugs/bug-shared-uplink-loses-updates.md.
+func TestAdvisedLabsOnASharedUplinkLoseNoUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	const format = `
+seed = %d
+labs = %d
+full_nodes = 4
+genesis = {round_period = "2m"}
+model = {parameters = %d, trainer = "synthetic"}
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}, {nodes = "light", upload_mbit = %v, shared_uplink = true, inbound = false}]
+publish = [{median = "1s"}, {nodes = "3", skip = true}, %s{nodes = "light", rounds = "10-", advised = true, median = "0s"}]
+`
+	for seed, test := range []struct {
+		labCount, parameterCount int
+		mbit                     float64
+	}{{3, 10_000_000, 12}, {3, 20_000_000, 12}, {2, 4_000_000, 2}, {4, 2_000_000, 2}, {6, 5_000_000, 6}, {6, 40_000_000, 100}, {5, 20_000_000, 20}, {8, 40_000_000, 50}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			turns := ""
+			for index := range test.labCount {
+				turns += fmt.Sprintf("{nodes = '%d', median = '%ds'}, ", 4+index, 1+7*index)
+			}
+			report := simulateScenario(t, 11, fmt.Sprintf(format, seed, 4+test.labCount, test.parameterCount, test.mbit, turns))
+			requireAllAccepted(t, report)
+			aloneSeconds := float64(report.Rounds[0].UpdateBytes) * 8 / test.mbit / 1e6
+			if seconds := report.Rounds[9].PublishToDecisionSeconds.Max; seconds < float64(test.labCount)*aloneSeconds*0.9 {
+				t.Errorf("round 10 takes %.1f s, expected the time of %d uploads of %.1f s", seconds, test.labCount, aloneSeconds)
+			}
+		})
+	}
+}

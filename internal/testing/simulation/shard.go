@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -42,13 +43,13 @@ func newShard(index int) *shard {
 	}
 }
 
-// divideIntoShards does nothing for a small scenario, or one with short paths.
+// divideIntoShards does nothing for a small scenario, or one with short paths or a shared uplink.
 func (w *world) divideIntoShards(s *scenario.Scenario) {
 	window := maxWindow
 	for index := range s.Labs {
 		window = min(window, s.GetNodeSettings(index).RoundTrip/2)
 	}
-	if s.Labs < minShardedLabs || window < minWindow {
+	if s.Labs < minShardedLabs || window < minWindow || slices.ContainsFunc(s.Links, func(link scenario.Link) bool { return link.SharedUplink }) {
 		return
 	}
 	w.EnableShards(shardCount, window)

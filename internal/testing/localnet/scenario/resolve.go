@@ -47,6 +47,8 @@ type NodeSettings struct {
 	FsyncDelay   time.Duration
 	ClockOffset  time.Duration
 	Neighbors    []int
+	// UplinkOwner is the node whose uplink this one uses.
+	UplinkOwner int
 
 	CPUSpeed         float64
 	FalseRefusalRate float64
@@ -55,7 +57,7 @@ type NodeSettings struct {
 
 // GetNodeSettings resolves the link and host entries of node.
 func (s *Scenario) GetNodeSettings(node int) NodeSettings {
-	settings := NodeSettings{Inbound: true, BBR: true}
+	settings := NodeSettings{Inbound: true, BBR: true, UplinkOwner: node}
 	for index, link := range s.Links {
 		if link.Nodes.Contains(node) {
 			s.applyRates(&settings, index, node)
@@ -63,6 +65,9 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 			overrideValue(&settings.LossPercent, link.LossPercent)
 			overrideValue(&settings.BBR, link.BBR)
 			overrideValue(&settings.Inbound, link.Inbound)
+			if link.SharedUplink {
+				settings.UplinkOwner = link.Nodes.ListBelow(node + 1)[0]
+			}
 		}
 	}
 	for _, host := range s.Hosts {

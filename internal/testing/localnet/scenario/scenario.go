@@ -92,6 +92,8 @@ type Link struct {
 	Inbound      *bool     `toml:"inbound"`
 	// BBR says whether the host lets the node choose that congestion control. Only the simulator applies it.
 	BBR *bool `toml:"bbr"`
+	// SharedUplink makes Nodes send through the uplink of the first of them. Only the simulator applies it.
+	SharedUplink bool `toml:"shared_uplink"`
 	// Sigma, if not 0, multiplies both rates of each node by a log-normal factor that the seed draws.
 	Sigma float64 `toml:"sigma"`
 	// UploadRatio, if not 0, sets the upload rate to this multiple of the download rate.
