@@ -148,6 +148,9 @@ func (g *Graph) IsLeading(creator genesis.Creator) bool {
 	return g.buffer != nil && g.buffer.accounts[creator].isLeading
 }
 
+// GetCommonHeight returns the height that more than f creators have reached.
+func (g *Graph) GetCommonHeight() uint32 { return g.buffer.commonHeight }
+
 // countHeight takes each first-branch event.
 func (b *Buffer) countHeight(event *Event) {
 	if int(event.Sequence) > len(b.creatorCounts) {

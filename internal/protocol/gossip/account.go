@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
@@ -41,6 +43,8 @@ type account struct {
 	// conflictBytes is what refundConflict has refunded.
 	conflictBytes int
 	isFaulty      bool
+	// hasLongChain says that reportLongChain has reported the node.
+	hasLongChain bool
 }
 
 var sendLimit = resource.Limit{Rate: MaxSendBytesPerSecond, Burst: MaxSendBytesPerSecond}
@@ -102,6 +106,35 @@ func (r *Round) reportExcess(creator genesis.Creator) {
 		a.redundant.Refund(float64(excess))
 		r.output.Charges = append(r.output.Charges, machine.Charge{Peer: r.config.FullNodes[creator], Cost: excessCostFactor * excess})
 	}
+}
+
+// maxIdleLead bounds the events by which a correct chain exceeds the others, apart from those that carry a header or evidence.
+const maxIdleLead = dag.MaxEndorsingEvents + 64
+
+// reportLongChain reports p if its own chain is longer than that of a correct node. The shorter chains of the neighbours
+// also count, because this node may be catching up. Unlike an invalid item, that does not end the gossip once p is released.
+func (r *Round) reportLongChain(p *peer) {
+	height, reference := p.claimed[p.creator], r.graph.GetCommonHeight()
+	if height <= reference+maxIdleLead || p.account.hasLongChain || !p.joined || r.backlog.IsBehind() {
+		return
+	}
+	var heights []uint32
+	for _, other := range r.peers {
+		if other.joined {
+			heights = append(heights, other.claimed[other.creator])
+		}
+	}
+	slices.Sort(heights)
+	reference = max(reference, heights[len(heights)/4])
+	itemCount := r.graph.GetKnown().AtLeast(lattice.Accept).Count() + r.graph.GetKnown().AtLeast(lattice.Equivocation).Count()
+	if p.account.hasLongChain = height > reference+maxIdleLead+uint32(itemCount); p.account.hasLongChain {
+		r.output.Disconnect(p.id, fmt.Errorf("its chain has %d events in round %d, and those of other nodes have %d", height, r.number, reference))
+	}
+}
+
+// isIgnored reports whether the unverified events from source are discarded.
+func (r *Round) isIgnored(source genesis.Creator) bool {
+	return r.isFaulty(source) || r.accounts[source] != nil && r.accounts[source].hasLongChain && r.peersByCreator[source] == nil
 }
 
 // refusePeer ends the gossip with creator for the rest of the round.

@@ -206,3 +206,22 @@ func TestRelayOfConflictingNotesIsNoFlooder(t *testing.T) {
 		}
 	}
 }
+
+func TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind(t *testing.T) {
+	n := newNetwork(t, 7)
+	for _, test := range []struct {
+		otherHeight, height uint32
+		isExpected          bool
+	}{{0, maxIdleLead, false}, {0, maxIdleLead + 1, true}, {400, 500, false}, {400, 700, true}} {
+		node := n.newNode(0)
+		for index, height := range []uint32{test.otherHeight, test.otherHeight, test.height} {
+			peer := genesis.Participant(index + 1)
+			node.AddPeer(0, peer)
+			n.check(node.Receive(0, peer, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO, Announcements: []uint32{uint32(peer), height}})))
+		}
+		node.Tick(0)
+		if reported := listDisconnected(node.Ready()); slices.Equal(reported, []genesis.Participant{3}) != test.isExpected || len(reported) > 1 {
+			t.Errorf("%+v: the peers %v are reported", test, reported)
+		}
+	}
+}

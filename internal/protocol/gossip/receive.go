@@ -193,7 +193,7 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 // processInbox verifies the input of all neighbours together, because signature batches are cheaper when larger.
 func (r *Round) processInbox() {
 	r.backlog.Process(r.timing.EventsPerTick, func(batches []dag.Batch) {
-		batches = slices.DeleteFunc(batches, func(batch dag.Batch) bool { return r.isFaulty(batch.Source) })
+		batches = slices.DeleteFunc(batches, func(batch dag.Batch) bool { return r.isIgnored(batch.Source) })
 		for index, receipt := range r.core.AddBatches(r.now, batches) {
 			if source := batches[index].Source; !r.applyReceipt(source, receipt) {
 				r.reportFaulty(source)

@@ -237,6 +237,7 @@ func (r *Round) flush() {
 		r.announceCount++
 	}
 	for index, p := range r.peers {
+		r.reportLongChain(p)
 		if r.flushPeer(p, r.announceDue && (index+r.announceCount)%turnCount == 0); r.announceDue && !p.unannounced.IsEmpty() && p.joined {
 			r.announceTimer.Arm(r.now + r.timing.AnnounceInterval())
 		}

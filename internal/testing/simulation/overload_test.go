@@ -111,7 +111,7 @@ func TestOffendersAreSuspendedInLaterRounds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates a flood for 7 rounds")
 	}
-	for _, kind := range []string{"repeat_messages", "frame"} {
+	for _, kind := range []string{"repeat_messages", "frame", "event_flood"} {
 		s, err := scenario.Parse([]byte(fmt.Sprintf(`
 labs = 9
 full_nodes = 7
