@@ -18,7 +18,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/merkle"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
@@ -144,15 +143,6 @@ func (s *Store) Close() {
 	for _, held := range s.buffers {
 		held.close()
 	}
-}
-
-// Acquire returns the fragment that follows round if that is the current one, or else nil. The next round waits until release is
-// called. Only the goroutine that calls Execute may call it.
-func (s *Store) Acquire(round uint64) (state *model.State, release func()) {
-	if s.finalized.Round != round || s.finalized.Hash.IsZero() {
-		return nil, nil
-	}
-	return s.current.acquire(s.getNextFragment(s.finalized))
 }
 
 func (s *Store) getFragmentIndex(round uint64) uint8 { return uint8(s.genesis.FragmentIndex(round)) }

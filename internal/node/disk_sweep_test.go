@@ -155,10 +155,14 @@ func TestCatchUpSurvivesTheFailureOfAnyDiskOperation(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	const lastRound = 5
-	for _, failsReads := range []bool{false, true} {
-		t.Run(fmt.Sprint("failsReads=", failsReads), func(t *testing.T) {
-			options := nodetest.Options{Labs: 4, FullNodes: 4, Period: 24 * time.Hour, Timeout: 12 * time.Hour}
+	for _, test := range []struct {
+		failsReads    bool
+		fragmentCount int
+		lastRound     uint64
+	}{{false, 1, 5}, {true, 1, 5}, {false, 2, 3}, {true, 2, 3}} {
+		failsReads, lastRound := test.failsReads, test.lastRound
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			options := nodetest.Options{Labs: 4, FullNodes: 4, Period: 24 * time.Hour, Timeout: 12 * time.Hour, FragmentCount: test.fragmentCount}
 			nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
 				w.StartAll()
 				runRounds(w, 1, lastRound)

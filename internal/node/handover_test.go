@@ -258,7 +258,7 @@ func TestRandomRosterChanges(t *testing.T) {
 	}
 	for seed := range *rosterSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
+			runWithFragmentCounts(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
 				c := &rosterChanger{Network: w, random: rand.New(rand.NewPCG(seed, 0)), members: w.Labs, fullNodes: w.Labs}
 				c.bootstraps = map[*nodetest.Lab]*genesis.Config{}
 				w.StartAll()

@@ -46,7 +46,7 @@ func restartFromCheckpoints(w *nodetest.Network, round uint64) {
 
 func TestOperatorsRecomputeAfterHalfOfTheNodesSignedAWrongModel(t *testing.T) {
 	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: 20 * time.Minute}
-	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+	runWithFragmentCounts(t, options, func(t *testing.T, w *nodetest.Network) {
 		var isRepaired atomic.Bool
 		startAttack := func(round uint64) bool { return round == 2 && !isRepaired.Load() }
 		for _, lab := range w.Labs {
@@ -79,7 +79,7 @@ func TestOperatorsRecomputeAfterHalfOfTheNodesSignedAWrongModel(t *testing.T) {
 }
 
 func TestOperatorsSkipARoundWhosePiecesAreLostEverywhere(t *testing.T) {
-	runWithStripeCounts(t, func(t *testing.T, w *nodetest.Network) {
+	test := func(t *testing.T, w *nodetest.Network) {
 		startWithPayloadDamage(t, w, w.Labs)
 		w.RequireErrorIs(w.Labs[0].SkipModel(w.Context, 1), node.ErrRecoveryRefused)
 		for _, lab := range w.Labs {
@@ -100,7 +100,9 @@ func TestOperatorsSkipARoundWhosePiecesAreLostEverywhere(t *testing.T) {
 			t.Error("the rebuilt model of the skipped round is not the initial one")
 		}
 		restartFromCheckpoints(w, 2)
-	})
+	}
+	runWithStripeCounts(t, test)
+	t.Run("fragments", func(t *testing.T) { nodetest.Run(t, fragmentedNetwork, test) })
 }
 
 func TestRollbackIsApprovedOnlyWithItsCheckpoint(t *testing.T) {
@@ -184,7 +186,7 @@ func TestPromotedNodeChecksRollbackBeforeItsStatusFollows(t *testing.T) {
 }
 
 func TestApproverOfARollbackRestoresItsPinAfterALostDisk(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+	runWithFragmentCounts(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)
 		approver := w.Labs[0]
