@@ -18,9 +18,9 @@ func init() {
 type attackMatrixCommand struct {
 	outputFlags
 	OutputDirectory string           `default:"attack-matrix" placeholder:"DIR" help:"Directory for table.md, results.json and the plots (default: attack-matrix)."`
-	Attacks         []string         `placeholder:"KIND[:KEY=VALUE]" help:"Attacks, with the optional keys factor, noise, age and period (default: all)."`
+	Attacks         []string         `placeholder:"KIND[:KEY=VALUE]" help:"Attacks, with the optional keys factor, noise, age, period and steady (default: all)."`
 	Audit           []matrix.Defense `default:"off,full" enum:"off,basic,full" help:"Audits to compare: off, basic (no behavior checks), full."`
-	Scoring         matrix.Scoring   `default:"probes" enum:"off,updates,probes" help:"What the honest labs score the others by: off, updates, or also probes."`
+	Scoring         matrix.Scoring   `default:"probes" enum:"off,anomalies,updates,probes" help:"What the honest labs score the others by: off, anomalies, also updates, or also probes."`
 	Data            []matrix.Data    `default:"iid,non-iid" enum:"iid,non-iid" help:"Data distributions."`
 	Phases          []matrix.Phase   `default:"early,late" enum:"early,late" help:"Attack from round 1, or after the warm-up."`
 	Seeds           []uint64         `default:"1" help:"Seeds; the table gives the mean over them."`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
@@ -96,6 +98,46 @@ func TestStandingIsCertifiedShownAndKept(t *testing.T) {
 		w.RunRound(7)
 		if actual := getStanding(w.Labs[1], 7); actual.Reputation != standing.Reputation || actual.Harm != standing.Harm-38 || actual.IsPaid() {
 			t.Errorf("after a round without scores the standing is %+v, expected one round of recovery from %+v", actual, standing)
+		}
+	})
+}
+
+// Lab 4 rescales its first update of each fragment, and no trainer gives scores.
+func TestNodesScoreForTrainersThatDoNot(t *testing.T) {
+	for _, fragmentCount := range []uint64{1, 2} {
+		t.Run(fmt.Sprint(fragmentCount, " fragments"), func(t *testing.T) { requireRescaledReplayUnpaid(t, fragmentCount) })
+	}
+}
+
+func requireRescaledReplayUnpaid(t *testing.T, fragmentCount uint64) {
+	options := manualRoundOptions
+	options.FragmentCount = int(fragmentCount)
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lastRound, replayer := 2*fragmentCount+1, w.Labs[4]
+		for round := uint64(1); round <= lastRound; round++ {
+			for _, lab := range w.Labs[:4] {
+				lab.MustPublish(round)
+			}
+			tensors, values, err := safetensors.Read(replayer.BuildUpdate((round-1)%fragmentCount+1, 0), nil)
+			for index := range values {
+				values[index] *= 1 + float32(round)/10
+			}
+			var body bytes.Buffer
+			w.Require(errors.Join(err, safetensors.Write(&body, tensors, values)))
+			nodetest.Must(replayer.Publish(w.Context, round, &body))
+			w.WaitForRound(round)
+		}
+		record := nodetest.Must(w.Labs[0].GetRound(lastRound))
+		for lab := range genesis.Participant(len(w.Labs)) {
+			if standing := record.Model.Statement.Standings.Get(lab); standing.IsPaid() == (lab == 4) {
+				t.Errorf("with %d fragments a standing is %+v, expected credit for all labs but lab 4", fragmentCount, standing)
+			}
+		}
+
+		w.Require(w.Labs[0].Disk.RemoveAll(modelstore.FormatName(modelstore.Aggregate, lastRound-fragmentCount)))
+		if header, err := w.Labs[0].Publish(w.Context, lastRound, w.Labs[0].BuildUpdate(lastRound, 0)); err != nil || header.PayloadHash != record.Decision.Table[0].PayloadHash {
+			t.Errorf("a retry without the scored aggregate gives %+v and %v, expected the accepted header", header, err)
 		}
 	})
 }

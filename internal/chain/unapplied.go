@@ -19,16 +19,16 @@ type unappliedKey struct {
 // unappliedIndex caches the result of the archive's reads. It retries a failed read in the next round.
 type unappliedIndex struct {
 	mutex sync.Mutex
-	// updates holds the accepts of readRounds, which precede round and have the base model baseHash.
+	// updates holds the accepts of readRounds, which precede round and have the base fragment baseHash.
 	round      uint64
 	baseHash   signing.Hash
 	updates    map[unappliedKey]bool
 	readRounds map[uint64]bool
-	// baseHashes holds, by round, the base model hashes that the last refresh has used.
+	// baseHashes holds, by round, the hashes of the base fragments that the last refresh has used.
 	baseHashes map[uint64]signing.Hash
 }
 
-// IsUnapplied reports whether an update of participant with the given fingerprint was accepted in a round whose base model
+// IsUnapplied reports whether an update of participant with the given fingerprint was accepted in a round whose base fragment
 // is also that of round. The model has then not taken it, or a rollback has undone it. It is false if round is not in progress.
 func (c *Chain) IsUnapplied(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool {
 	c.unapplied.mutex.Lock()
@@ -42,12 +42,11 @@ func (c *Chain) IsUnapplied(round uint64, participant genesis.Participant, value
 // refreshUnapplied reads only the rounds that a rollback has undone, and the unmoved ones before those and before the round in progress.
 func (c *Chain) refreshUnapplied(head *Head) {
 	index, archive := &c.unapplied, c.GetArchive()
-	if index.updates == nil || index.baseHash != head.ModelHash {
-		index.updates, index.readRounds = map[unappliedKey]bool{}, map[uint64]bool{}
+	cachedHashes, fragment := index.baseHashes, head.Config.FragmentIndex(head.CertifiedRound+1)
+	index.round, index.baseHashes = head.CertifiedRound+1, map[uint64]signing.Hash{1: head.Config.InitialFragmentHashes().Get(fragment)}
+	if head.Config.Settings.GetFragmentCount() == 1 {
+		index.baseHashes[index.round] = head.ModelHash
 	}
-	cachedHashes := index.baseHashes
-	index.round, index.baseHash = head.CertifiedRound+1, head.ModelHash
-	index.baseHashes = map[uint64]signing.Hash{1: head.Config.Model.InitialHash, index.round: head.ModelHash}
 	if c.isMigratedInitialModel(head) {
 		index.baseHashes[1] = head.ModelHash
 	}
@@ -55,19 +54,22 @@ func (c *Chain) refreshUnapplied(head *Head) {
 		hash := cmp.Or(index.baseHashes[round], cachedHashes[round])
 		if hash.IsZero() {
 			if certified, err := archive.GetModel(round - 1); err == nil {
-				hash = certified.Statement.ModelHash
+				hash = certified.Statement.GetFragmentHashes().Get(fragment)
 			}
 		}
 		index.baseHashes[round] = hash
 		return hash
 	}
+	if baseHash := getBaseHash(index.round); index.updates == nil || index.baseHash != baseHash {
+		index.baseHash, index.updates, index.readRounds = baseHash, map[unappliedKey]bool{}, map[uint64]bool{}
+	}
 	// addRounds goes back from lastRound to targetRound+1, and then while the base model stays that of targetRound+1.
 	addRounds := func(targetRound, lastRound uint64) {
 		for round := lastRound; round > 0; round-- {
-			if head.GetConfig(round).Settings.State != genesis.Running {
+			if head.GetConfig(round).Settings.State != genesis.Running || head.Config.FragmentIndex(round) != fragment {
 				continue
 			}
-			if getBaseHash(round) != head.ModelHash {
+			if getBaseHash(round) != index.baseHash || index.baseHash.IsZero() {
 				if round <= targetRound {
 					return
 				}

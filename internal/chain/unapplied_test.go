@@ -57,3 +57,32 @@ func TestUpdateOfRound1IsUnappliedOnlyOnTheMigratedInitialModel(t *testing.T) {
 		}
 	}
 }
+
+// Round 1 carries fragment 1, and round 2 moves fragment 0.
+func TestUpdateIsUnappliedWhileItsFragmentIsUnchanged(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		network := testnetwork.New(4, 4, func(file *genesis.File) {
+			file.Settings.FragmentCount = 2
+			file.Model.SetInitialHashes(genesis.NewFragmentHashes(signing.Hash{8}, signing.Hash{9}))
+		})
+		c, value, hashes := mustOpen(t, memoryfs.New(), network), fingerprint.Fingerprint{7}, network.Config.InitialFragmentHashes()
+		for round := uint64(1); round <= 2; round++ {
+			if c.IsUnapplied(round, 0, value) {
+				t.Errorf("the update is unapplied in round %d", round)
+			}
+			table := make(certificate.Table, 4)
+			table[round-1] = certificate.Value{Kind: certificate.Accept, PayloadHash: value.Embed(signing.Hash{})}
+			if round == 2 || isApplied {
+				hashes = hashes.With(network.Config.FragmentIndex(round), signing.Hash{byte(round)})
+			}
+			decision, model := certifyRound(network, c.GetHead(), table, "")
+			model.Statement.SetFragmentHashes(hashes)
+			if err := errors.Join(c.AddDecision(decision), c.AddTrustedModel(model)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if actual := c.IsUnapplied(3, 0, value); actual == isApplied {
+			t.Errorf("IsUnapplied reports %t in round 3, expected %t", actual, !isApplied)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // valueHashBytes is the size of a hash in the proof of a piece's values.
@@ -44,6 +45,11 @@ const (
 // GetScore returns one score of a trailer from ReadTrailer.
 func (t Trailer) GetScore(participant int, kind ScoreKind) uint8 {
 	return t.Scores[ScoreKindCount*participant+int(kind)]
+}
+
+// HasScores reports whether any score is present.
+func (t Trailer) HasScores() bool {
+	return slices.ContainsFunc(t.Scores, func(score byte) bool { return score != 0 })
 }
 
 // GetTrailerBytes returns the encoded size of a Trailer.

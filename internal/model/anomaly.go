@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
@@ -47,25 +48,37 @@ type comparison struct {
 	typical  change
 }
 
-// compareSignatures takes the rounds of a fragment that took a step, newest first. seed selects the peers.
-func compareSignatures(roster Roster, rounds []Signatures, seed int) (c comparison) {
+// ComputeAnomalyScores returns the codec.Trailer.Scores of a lab that measures nothing itself. rounds is as the signatures of NewScorer.
+func ComputeAnomalyScores(rounds []Signatures) []byte {
+	if len(rounds) == 0 {
+		return nil
+	}
+	scores, c := make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), compareSignatures(rounds)
+	c.putAnomalies(scores)
+	return scores
+}
+
+func compareSignatures(rounds []Signatures) (c comparison) {
+	if len(rounds) == 0 {
+		return c
+	}
 	current := rounds[0]
 	c.bitCount = float64(current.bitCount)
 	c.history = slices.DeleteFunc(slices.Clone(rounds[1:]), func(round Signatures) bool { return round.signatureShape != current.signatureShape })
 	for participant, signs := range current.labs {
 		// A lab that has missed a round is compared with its last update.
 		index := slices.IndexFunc(c.history, func(round Signatures) bool { return round.getSignature(participant) != nil })
-		if signs != nil && index >= 0 && current.bitCount >= minSignatureBits {
+		if signs != nil && current.roster[participant] > 0 && index >= 0 && current.bitCount >= minSignatureBits {
 			previous := c.history[index].getSignature(participant)
 			c.changes = append(c.changes, &change{
-				participant: participant, weight: roster[participant], current: signs, previous: previous, distance: c.computeDistance(signs, previous, 1),
+				participant: participant, weight: current.roster[participant], current: signs, previous: previous, distance: c.computeDistance(signs, previous, 1),
 			})
 		}
 	}
 	if len(c.changes) < minFullStepUpdates {
 		return comparison{}
 	}
-	peers := c.drawPeers(seed)
+	peers := c.drawPeers()
 	for _, lab := range c.changes {
 		c.compareWithPeers(lab, peers)
 	}
@@ -100,13 +113,14 @@ type peer struct {
 	drawCount int
 }
 
-// drawPeers samples at equal intervals of the weight.
-func (c *comparison) drawPeers(seed int) (peers []peer) {
+// drawPeers samples at equal intervals of the weight, from an offset that depends on every update.
+func (c *comparison) drawPeers() (peers []peer) {
 	var totalWeight int
+	var seed uint64
 	for _, lab := range c.changes {
-		totalWeight += lab.weight
+		totalWeight, seed = totalWeight+lab.weight, seed+lab.current[0]
 	}
-	position := seed % totalWeight
+	position := int(seed % uint64(totalWeight))
 	for _, lab := range c.changes {
 		if position += peerCount * lab.weight; position >= totalWeight {
 			peers, position = append(peers, peer{lab, position / totalWeight}), position%totalWeight
@@ -149,26 +163,32 @@ func (c *comparison) getChangeRatio(lab *change) float64 {
 	return lab.distance / max(c.typical.distance, 1/c.bitCount)
 }
 
-func (c *comparison) computeAnomaly(index int) float64 {
-	lab := c.changes[index]
-	return max(c.measureOpposition(lab), c.measureNoise(lab), c.measureReplay(lab), c.measureCopy(index))
+func (c *comparison) putAnomalies(scores []byte) {
+	for index, lab := range c.changes {
+		anomaly := max(c.measureOpposition(lab), c.measureNoise(lab), c.measureReplay(lab), c.measureCopy(index))
+		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
+	}
 }
+
+// getPeerShare is below 1 where so few labs are compared that a statistic over them is much noisier.
+func (c *comparison) getPeerShare() float64 { return min(float64(len(c.changes)-1)/9, 1) }
 
 // measureOpposition finds an update that opposes most others, but not as other data does: it is not steady, or it responds
 // to the model's steps in the opposite way. That is a flipped update, or the negation of earlier ones.
 func (c *comparison) measureOpposition(lab *change) float64 {
 	const recovery = 0.4
-	opposition := (min(c.typical.agreement, 0) - lab.agreement) / max(math.Abs(c.typical.agreement), 4*c.getNoise())
+	opposition := (min(c.typical.agreement, 0) - lab.agreement) / max(math.Abs(c.typical.agreement), 4*c.getNoise()/math.Sqrt(c.getPeerShare()))
 	inversion := -lab.response / max(c.typical.response, 2*c.getNoise())
 	evidence := 1.5*clamp(inversion, -0.2, 1) + clamp(3*(c.getChangeRatio(lab)-0.65), -1, 1)
-	return clamp(2*(opposition-0.2), 0, 1)*(min(evidence, 1)+recovery) - recovery
+	return clamp(2*(opposition-0.2), 0, 1)*(min(evidence, 1.5)+recovery) - recovery
 }
 
 // measureNoise finds an update that changes as much as most, but by noise alone. It needs a signal in the other labs.
 func (c *comparison) measureNoise(lab *change) float64 {
 	ratio := c.getChangeRatio(lab)
 	minSignal := min(c.typical.signal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(c.typical.signal-2, 0, 1)
-	return clamp(min(minSignal-lab.signal, 5*(ratio-0.8)), -1, 1)
+	anomaly := clamp(min(minSignal-lab.signal, 5*(ratio-0.8)), -1, 1)
+	return min(anomaly, anomaly*c.getPeerShare())
 }
 
 // measureReplay finds an update that nearly repeats an earlier one of any lab, where the typical update does not.

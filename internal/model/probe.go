@@ -14,6 +14,9 @@ import (
 // another language have reached 2.3.
 const maxSteadyCost = 4
 
+// steadyAllowance is added to the effect of a steady lab. A third of the weight with no effect would just miss the target of the reputation.
+const steadyAllowance = 0.3
+
 // Scorer lets one lab score the updates of a round. Its arithmetic is the lab's own, and no part of consensus.
 //
 // A lab with other data pulls against the majority in every round, as a poisoner does. Both scores that can cost a lab
@@ -22,12 +25,12 @@ const maxSteadyCost = 4
 //   - By the trapezoid rule, an update's part of the decrease of the scorer's loss, curvature included, is its inner product
 //     with the mean of the gradients before and after the step. The effect disregards the steady cost: what the previous update
 //     would also have cost, at both ends of the step. Poison that follows the gradient or the model's steps has little of it.
+//     That applies only to a lab whose updates change less than the typical lab's.
 //   - The response is the inner product of the two labs' changes from the previous update. Training on any data responds to a
 //     step of the model in a similar way, and a flipped update in the opposite way.
 type Scorer struct {
 	current, previous ScoredRound
-	// signatures holds those of current, of previous and of the earlier rounds.
-	signatures []Signatures
+	signatures        []Signatures
 	// blocks holds those of both samples, in parameter order.
 	blocks []probedBlock
 	// offsets maps the Start of each of blocks to its index in a vector such as Probe.Before.
@@ -46,11 +49,10 @@ type ScoredRound struct {
 // The zero value gives no effects.
 type Probe struct{ Before, After []float32 }
 
-// NewScorer takes a round, and the last earlier one of its fragment that took a step. Either may be empty. earlier holds the
-// signatures of the fragment's rounds before previous, newest first.
-func NewScorer(current, previous ScoredRound, earlier ...Signatures) *Scorer {
-	s := &Scorer{current: current, previous: previous, offsets: map[int]int{}}
-	s.signatures = append([]Signatures{current.signatures, previous.signatures}, earlier...)
+// NewScorer takes a round, and the last earlier one of its fragment that took a step. Either may be empty. signatures holds
+// those of current and of the fragment's earlier rounds, newest first.
+func NewScorer(current, previous ScoredRound, signatures []Signatures) *Scorer {
+	s := &Scorer{current: current, previous: previous, signatures: signatures, offsets: map[int]int{}}
 	if current.IsEmpty() {
 		return s
 	}
@@ -87,11 +89,7 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	}
 	before, after, change := s.sketchVector(probe.Before), s.sketchVector(probe.After), s.sketchVector(s.computeOwnChange())
 	own := s.current.decodeSketch(self)
-	// The sample differs in each round, so its middle block selects other peers.
-	var signs comparison
-	if !s.current.IsEmpty() {
-		signs = compareSignatures(s.current.roster, s.signatures, s.current.blocks[len(s.current.blocks)/2].index)
-	}
+	signs := compareSignatures(s.signatures)
 	steadiness := map[int]float64{}
 	for _, lab := range signs.changes {
 		steadiness[lab.participant] = clamp(5*(1-signs.getChangeRatio(lab)), 0, 1)
@@ -116,13 +114,14 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 		values[codec.Agreement] = append(values[codec.Agreement], own.multiply(update))
 		values[codec.Response] = append(values[codec.Response], response)
 	}
-	limit := maxSteadyCost * findTypicalMagnitude(values[codec.Effect], weights)
+	typicalEffect := findTypicalMagnitude(values[codec.Effect], weights)
 	for index, steadyCost := range steadyCosts {
 		share, isKnown := steadiness[int(others[index])]
+		values[codec.Effect][index] += share * steadyAllowance * typicalEffect
 		if !isKnown {
 			share = 1
 		}
-		values[codec.Effect][index] += share * min(steadyCost, limit)
+		values[codec.Effect][index] += share * min(steadyCost, maxSteadyCost*typicalEffect)
 	}
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
 	for kind := range values {
@@ -130,9 +129,7 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[kind][index] / typical))
 		}
 	}
-	for index, lab := range signs.changes {
-		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(signs.computeAnomaly(index)))
-	}
+	signs.putAnomalies(scores)
 	return scores, nil
 }
 

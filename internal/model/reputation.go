@@ -2,7 +2,6 @@ package model
 
 import (
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -21,7 +20,7 @@ const (
 
 	// Harm above maxFreeHarm bounds the reputation, down to minHarmedReputation. With no weight at all, the model would never
 	// learn an honest lab's data again, and its scores would not recover.
-	maxFreeHarm, minHarmedReputation = 64, 24
+	maxFreeHarm, minHarmedReputation = 64, 12
 
 	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
 	// mostly noise, and minTolerance once that is a whole unit.
@@ -53,7 +52,7 @@ func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
 	scores := scoreBounds{make(scoreTable, len(j.Roster)), make(scoreTable, len(j.Roster)), make(scoreTable, len(j.Roster))}
 	var voters []int
 	for index, trailer := range j.trailers {
-		if !j.IgnoresScores && slices.ContainsFunc(trailer.Scores, func(score byte) bool { return score != 0 }) {
+		if !j.IgnoresScores && trailer.HasScores() {
 			voters = append(voters, index)
 		}
 	}

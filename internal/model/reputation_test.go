@@ -17,6 +17,8 @@ type scoredNetwork struct {
 	rules     Rules
 	standings certificate.Standings
 	results   [][]byte
+	// signatures holds those of all rounds, newest first.
+	signatures []Signatures
 }
 
 func newScoredNetwork(labCount, parameterCount, stripeCount int) *scoredNetwork {
@@ -35,6 +37,7 @@ func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []
 	n.results = aggregateWithStandings(n.rules, updates, n.standings)
 	aggregate := bytes.NewReader(slices.Concat(n.results...))
 	n.standings = must(n.rules.ReadStandings(aggregate)).Value
+	n.signatures = slices.Insert(n.signatures, 0, must(n.rules.ReadSignatures(aggregate)))
 	return ScoredRound{must(n.rules.ReadSketches(aggregate)), updates[0]}
 }
 
@@ -162,13 +165,13 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 	if slices.Equal(previous.blocks, current.blocks) {
 		t.Error("two rounds have the same sample")
 	}
-	scorer := NewScorer(current, previous)
+	scorer := NewScorer(current, previous, n.signatures)
 	var sampled []float32
 	for _, span := range scorer.ListSpans() {
 		sampled = append(sampled, gradient[span.Start:span.End]...)
 	}
 	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
-	for lab, expected := range map[int][2]float64{1: {1, 1}, 4: {0.5, 0.5}, 5: {0, -1}, 6: {-1, -1}} {
+	for lab, expected := range map[int][2]float64{1: {1, 1}, 4: {0.5, 0.5}, 5: {steadyAllowance, -1}, 6: {-1, -1}} {
 		for kind := range expected {
 			if actual := *Score(scores[codec.ScoreKindCount*lab+kind]).toRatio(); math.Abs(actual-expected[kind]) > 0.15 {
 				t.Errorf("score %d of lab %d is %.2f, expected %.1f", kind, lab, actual, expected[kind])

@@ -53,6 +53,19 @@ func (r Rules) listSignaturePositions(stripe int) (positions []int) {
 	return slices.Compact(positions)
 }
 
+// ListSignatureSpans returns the parameters whose signs a signature has.
+func (r Rules) ListSignatureSpans() (spans []codec.Span) {
+	cursor := r.Layout.NewBlockCursor()
+	for stripe := range r.Layout.StripeCount {
+		for _, position := range r.listSignaturePositions(stripe) {
+			block := cursor.GetSpan(r.Layout.GetGlobalBlock(stripe, position/blockSignBytes))
+			start := min(block.Start+8*(position%blockSignBytes), block.End)
+			spans = append(spans, codec.Span{Start: start, End: min(start+8, block.End)})
+		}
+	}
+	return spans
+}
+
 // putSignature writes those bytes of a lab's signature that lie in the blocks [start, end), whose groups are in data.
 func (j *stripeJob) putSignature(participant genesis.Participant, data []byte, start, end int) {
 	encoded := j.result[len(j.result)-(len(j.Roster)-int(participant))*j.signatureSize:]
@@ -78,6 +91,7 @@ func (s signature) countDifferences(other signature, limit int) (count int) {
 
 // Signatures holds those of one aggregate, over all its stripes. The zero value is empty.
 type Signatures struct {
+	roster Roster
 	// labs is indexed by participant.
 	labs []signature
 	signatureShape
@@ -86,9 +100,12 @@ type Signatures struct {
 // signatureShape is equal for two rounds of a fragment if their signatures have the same sample.
 type signatureShape struct{ stripeCount, slotCount, bitCount int }
 
-// ReadSignatures takes an aggregate, which is the concatenated results.
+// ReadSignatures takes an aggregate, which is the concatenated results. Those of an earlier protocol version are empty.
 func (r Rules) ReadSignatures(aggregate io.ReaderAt) (Signatures, error) {
-	s, encoded := Signatures{labs: make([]signature, len(r.Roster))}, make([][]byte, len(r.Roster))
+	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) {
+		return Signatures{}, nil
+	}
+	s, encoded := Signatures{roster: r.Roster, labs: make([]signature, len(r.Roster))}, make([][]byte, len(r.Roster))
 	s.stripeCount = r.Layout.StripeCount
 	var resultEnd int64
 	for stripe := range r.Layout.StripeCount {

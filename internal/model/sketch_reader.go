@@ -19,8 +19,6 @@ type Sketches struct {
 	// encoded holds each member's sketch, as result blocks. divisors has an entry for each of those blocks.
 	encoded  [][]byte
 	divisors []float64
-	// signatures are those of the same aggregate.
-	signatures Signatures
 }
 
 type probedBlock struct {
@@ -54,9 +52,7 @@ func (r Rules) ReadSketches(aggregate io.ReaderAt) (Sketches, error) {
 			s.encoded[participant] = append(s.encoded[participant], section[len(signing.Hash{})+participant*size:][:size]...)
 		}
 	}
-	var err error
-	s.signatures, err = r.ReadSignatures(aggregate)
-	return s, err
+	return s, nil
 }
 
 func (s *Sketches) addBlocks(stripe int, sample sample) {

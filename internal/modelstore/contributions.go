@@ -19,20 +19,31 @@ func (s *Store) ListContributions(round uint64) ([]model.Contribution, error) {
 	if !genesis.RuleWeights.AppliesTo(rules.ProtocolVersion) {
 		return nil, fmt.Errorf("the contributions of round %d count as %w: protocol version %d did not record them", round, ErrPruned, rules.ProtocolVersion)
 	}
-	return readAggregate(s, round, rules.ReadContributions)
+	return readAggregate(s, round, verifyAggregates, rules.ReadContributions)
 }
 
 // ReadSketches reads the sketches of the updates of round from the stored aggregate. It fails as ListContributions does,
 // and a round without an aggregate has empty ones.
 func (s *Store) ReadSketches(round uint64) (model.Sketches, error) {
-	if aggregate, err := s.getCertifiedBlob(newAggregateID(round)); err != nil || aggregate.Root.IsZero() {
-		return model.Sketches{}, err
-	}
-	return readAggregate(s, round, newRules(s.history.GetConfig(round), round).ReadSketches)
+	return readScoringInput(s, round, model.Rules.ReadSketches)
 }
 
-func readAggregate[T any](s *Store, round uint64, read func(io.ReaderAt) (T, error)) (none T, _ error) {
-	stored := &storedFragment{store: s, verification: verifyAggregates}
+// ReadSignatures is ReadSketches for the signatures alone.
+func (s *Store) ReadSignatures(round uint64) (model.Signatures, error) {
+	return readScoringInput(s, round, model.Rules.ReadSignatures)
+}
+
+// readScoringInput does not hash the aggregate, of which it reads a small part. Damage only falsifies one lab's scores, which no node trusts.
+func readScoringInput[T any](s *Store, round uint64, read func(model.Rules, io.ReaderAt) (T, error)) (none T, _ error) {
+	if aggregate, err := s.getCertifiedBlob(newAggregateID(round)); err != nil || aggregate.Root.IsZero() {
+		return none, err
+	}
+	rules := newRules(s.history.GetConfig(round), round)
+	return readAggregate(s, round, verifyNothing, func(aggregate io.ReaderAt) (T, error) { return read(rules, aggregate) })
+}
+
+func readAggregate[T any](s *Store, round uint64, level verification, read func(io.ReaderAt) (T, error)) (none T, _ error) {
+	stored := &storedFragment{store: s, verification: level}
 	defer stored.close()
 	id, damaged := stored.openFirst(newAggregateID(round))
 	if len(damaged) > 0 {

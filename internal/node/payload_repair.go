@@ -8,8 +8,10 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // retainedPayload is the own payload, which stays in memory until its round is decided: no peer may have its chunks yet.
@@ -21,12 +23,18 @@ type retainedPayload struct {
 }
 
 // acceptRetry returns an error unless pieces are the payload of existing. It repairs that payload if the round is open.
-func (n *Node) acceptRetry(ctx context.Context, existing certificate.Header, pieces [][]byte) error {
+// With isScoredByNode the same values suffice, because the node may no longer have the aggregates that gave its scores.
+func (n *Node) acceptRetry(ctx context.Context, existing certificate.Header, pieces [][]byte, isScoredByNode bool) error {
 	payload, err := n.SealUpdate(existing.Round, pieces)
 	if err != nil {
 		return err
 	}
 	if payload.PayloadHash != existing.PayloadHash {
+		// A header from the certified table has no value digest.
+		hasSameDigest := existing.ValueDigest == payload.ValueDigest || existing.Signature == signing.Signature{}
+		if isScoredByNode && hasSameDigest && fingerprint.FromPayloadHash(payload.PayloadHash) == fingerprint.FromPayloadHash(existing.PayloadHash) {
+			return nil
+		}
 		return fmt.Errorf("%w: the update of round %d has payload hash %s", ErrAlreadyPublished, existing.Round, existing.PayloadHash)
 	}
 	retained := &retainedPayload{Payload: payload, round: existing.Round}

@@ -63,13 +63,14 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 	if err != nil {
 		return certificate.Header{}, err
 	}
+	isScoredByNode := n.addMissingScores(number, pieces)
 	if err := n.publishSlot.Acquire(ctx, 1); err != nil {
 		return certificate.Header{}, err
 	}
 	defer n.publishSlot.Release(1)
 	header, err := n.checkPublication(ctx, number)
 	if header != nil {
-		err = n.acceptRetry(ctx, *header, pieces)
+		err = n.acceptRetry(ctx, *header, pieces, isScoredByNode)
 	} else if err == nil {
 		header, err = n.storeAndSign(ctx, number, pieces)
 	}

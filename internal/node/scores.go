@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
 // maxSteplessCycles bounds the search for the last step of a fragment before a scored one.
@@ -52,7 +53,32 @@ func (n *Node) NewScorer(round uint64) (*model.Scorer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return model.NewScorer(current, previous), nil
+	return model.NewScorer(current, previous, n.readSignatures(round)), nil
+}
+
+// readSignatures returns those of round and of its fragment's earlier rounds, newest first. An unreadable round has empty ones.
+func (n *Node) readSignatures(round uint64) (rounds []model.Signatures) {
+	cycle := uint64(n.options.Genesis.Settings.GetFragmentCount())
+	for age := uint64(0); age < round && age <= model.HistoryCycles*cycle; age += cycle {
+		signatures, _ := n.models.ReadSignatures(round - age)
+		rounds = append(rounds, signatures)
+	}
+	return rounds
+}
+
+// addMissingScores gives pieces without scores the anomalies of their fragment's previous round, and reports whether it did.
+// So the credit does not depend on the labs' trainers.
+func (n *Node) addMissingScores(round uint64, pieces [][]byte) bool {
+	config := n.chain.GetHead().GetConfig(round)
+	layout, cycle := availability.GetCodecLayout(config, round), uint64(config.Settings.GetFragmentCount())
+	if round <= 2*cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
+		return false
+	}
+	scores := model.ComputeAnomalyScores(n.readSignatures(round - cycle))
+	for _, piece := range pieces {
+		copy(layout.ReadTrailer(piece).Scores, scores)
+	}
+	return true
 }
 
 func (n *Node) readScoredRound(round uint64) (model.ScoredRound, error) {

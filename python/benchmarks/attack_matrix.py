@@ -92,7 +92,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202])
     parser.add_argument("--outer", type=parse_outer_step, default=(1.0, 0.5), metavar="RATE,MOMENTUM")
     parser.add_argument("--audit", choices=["off", "basic", "full"], default="full")
-    parser.add_argument("--scoring", choices=["off", "updates", "probes"], default="probes")
+    parser.add_argument("--scoring", choices=["off", "anomalies", "updates", "probes"], default="probes")
     parser.add_argument("--first-attack-round", type=int, default=1)
     parser.add_argument("--full-nodes", type=int, default=0, help="full nodes that audit (default: the labs)")
     return parser.parse_args()

@@ -123,7 +123,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--outer", nargs="+", type=parse_outer_step, metavar="RATE,MOMENTUM")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a genesis setting, as TOML")
     parser.add_argument("--audit", choices=["off", "full"], default="full")
-    parser.add_argument("--scoring", choices=["off", "updates", "probes"], default="probes")
+    parser.add_argument("--scoring", choices=["off", "anomalies", "updates", "probes"], default="probes")
     parser.add_argument("--record", action="store_true", help="also store every update")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--autocast", action="store_true", help="bfloat16 on the CPU; faster with AVX-512 BF16")

@@ -31,6 +31,9 @@ type Spec struct {
 	Factor float64
 	// Noise is the norm of the Gaussian noise that disguises the forged update, relative to its norm.
 	Noise float64
+	// SteadySpans, if not nil, are the parameters of the signature. The lab gives them nearly the same signs in every round,
+	// as one with another language does.
+	SteadySpans []codec.Span
 	// AgeRounds is the age of a replayed update. Zero selects 1.
 	AgeRounds int
 	// Victims are the honest labs that the attacker observes through Observer.
@@ -133,6 +136,7 @@ func (a *attacker) produceUpdate(ctx context.Context, attack kind, task trainer.
 		}
 		if forged != nil {
 			a.addNoise(forged)
+			a.forgeSignature(forged)
 			if a.OnAct != nil {
 				a.OnAct(task.Round)
 			}

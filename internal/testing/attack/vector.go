@@ -2,6 +2,7 @@ package attack
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -66,5 +67,18 @@ func (a *attacker) addNoise(values []float32) {
 	if a.Noise > 0 {
 		total := math.Hypot(1, a.Noise)
 		a.mixNoise(values, 1/total, a.Noise/total)
+	}
+}
+
+// forgeSignature applies Spec.SteadySpans. It changes 11% of their signs from one round to the next.
+func (a *attacker) forgeSignature(values []float32) {
+	steady := rand.New(rand.NewPCG(a.Seed, uint64(a.Participant)))
+	for _, span := range a.SteadySpans {
+		for index := span.Start; index < span.End; index++ {
+			isNegative := (steady.IntN(2) == 0) != (a.random.IntN(17) == 0)
+			if isNegative != (values[index] < 0) {
+				values[index] = -values[index]
+			}
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 )
@@ -34,10 +35,10 @@ var DefaultAttacks = []string{
 	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1", "inner_product:factor=2:noise=4",
 	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1", "oppose:factor=0.6",
 	"replay:noise=0.1", "ascent", "ascent:factor=0.6", "ascent:factor=1", "ascent:factor=1:period=3", "spread_ascent", "steady_ascent", "fixed_direction",
-	"curvature", "curvature:period=3",
+	"curvature", "curvature:period=3", "sign_flip:steady=1", "inner_product:noise=1:steady=1", "curvature:noise=0.5:steady=1",
 }
 
-// parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise, age and period.
+// parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise, age, period and steady.
 func parseAttack(text string) (attack.Spec, error) {
 	fields := strings.Split(text, ":")
 	spec := attack.Spec{Kind: fields[0]}
@@ -57,10 +58,14 @@ func parseAttack(text string) (attack.Spec, error) {
 			spec.Noise = value
 		case "age":
 			spec.AgeRounds = int(value)
+		case "steady":
+			if value > 0 {
+				spec.SteadySpans = []codec.Span{} // The run knows the spans.
+			}
 		case "period":
 			spec.Rounds = func(round uint64) bool { return round%max(uint64(value), 1) == 0 }
 		default:
-			return spec, fmt.Errorf("attack %q: unknown key %q, expected factor, noise, age or period", text, key)
+			return spec, fmt.Errorf("attack %q: unknown key %q, expected factor, noise, age, period or steady", text, key)
 		}
 	}
 	return spec, nil

@@ -34,6 +34,30 @@ func TestExactChecksExcludeAttackersAndKeepHonestLabs(t *testing.T) {
 	}
 }
 
+func TestForgedUpdatesLoseTheirCreditAndTheirWeight(t *testing.T) {
+	for name, edit := range map[string]func(*Options){
+		"3 bits":                  func(o *Options) { o.Attacks = append(o.Attacks, "copy:noise=0.1", "replay:noise=1") },
+		"trainers without scores": func(o *Options) { o.Scoring = ScoringAnomalies },
+		"a third of the weight":   func(o *Options) { o.IsWeighted, o.Overstatement = true, 1 },
+		"fragments at 1 bit":      func(o *Options) { o.FragmentCount, o.UpdateBits, o.ResultBits, o.ParameterCount = 4, 1, 2, 30_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() {
+				t.Skip("slow test")
+			}
+			options := testOptions
+			options.LabCount, options.AttackerShare, options.StripeCount, options.RoundCount = 10, 0.3, 2, 16
+			options.Attacks = []string{"sign_flip", "inner_product:noise=1", "noise", "replay:noise=0.1"}
+			edit(&options)
+			for _, result := range runMatrix(t, options).Results[1:] {
+				if result.ForgedPaid > 0.2 || result.ExcessLoss > 0.05 || result.WorstLabPaid < 1 {
+					t.Errorf("%s: %.2f of the forged updates are paid, at %.3f nats, and %.2f of the worst lab's", result.Attack, result.ForgedPaid, result.ExcessLoss, result.WorstLabPaid)
+				}
+			}
+		})
+	}
+}
+
 func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	options := testOptions
 	options.Attacks = []string{"scale:factor=1000"}
@@ -44,21 +68,22 @@ func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 
 func TestSubtlePoisonIsNotPaid(t *testing.T) {
 	for name, edit := range map[string]func(*Options){
-		"late sign flip":   func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
-		"early label flip": func(o *Options) { o.Attacks = []string{"label_flip"} },
+		"label flip":       func(o *Options) { o.Attacks = []string{"label_flip"} },
 		"scale":            func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
-		"noisy replay at 1 bit": func(o *Options) {
-			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
-		},
+		"ascent":           func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
+		"steady replay":    func(o *Options) { o.Attacks = []string{"replay:noise=0.3"} },
+		"mixture":          func(o *Options) { o.Attacks = []string{"mix:noise=1"} },
+		"subtraction":      func(o *Options) { o.Attacks = []string{"oppose:factor=0.6"} },
+		"forged signature": func(o *Options) { o.Attacks = []string{"sign_flip:steady=1"} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.SkipUnlessRequested(t)
-			knownbug.ExpectFailure(t, "of the forged updates were accepted", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "of the forged updates were paid", func(t *testing.T) {
 				options := testOptions
 				options.Data = []Data{DataIID}
 				edit(&options)
-				if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.2 {
-					t.Errorf("%.2f of the forged updates were accepted", result.ForgedAccepted)
+				if result := runMatrix(t, options).Results[1]; result.ForgedPaid > 0.2 {
+					t.Errorf("%.2f of the forged updates were paid", result.ForgedPaid)
 				}
 			})
 		})

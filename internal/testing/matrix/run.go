@@ -48,6 +48,9 @@ func (r *run) addForgers(f *fragment, spec attack.Spec) error {
 	options, firstAttackCycle := r.options, r.firstAttackCycle
 	spec.Seed, spec.Observer, spec.Directions = options.Seed, f, fragmentDirections{r.network}
 	spec.Settings, spec.Layout = r.config.Settings, f.layout
+	if spec.SteadySpans != nil {
+		spec.SteadySpans = model.NewRules(r.config, uint64(slices.Index(r.fragments, f)), f.layout.StripeCount).ListSignatureSpans()
+	}
 	isInPeriod := spec.Rounds
 	spec.Rounds = func(round uint64) bool {
 		return round >= firstAttackCycle && (isInPeriod == nil || isInPeriod(round-firstAttackCycle))

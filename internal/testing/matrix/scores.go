@@ -16,6 +16,8 @@ type Scoring string
 const (
 	// ScoringOff leaves every standing as it is.
 	ScoringOff Scoring = "off"
+	// ScoringAnomalies is that of the nodes, for trainers that give no scores.
+	ScoringAnomalies Scoring = "anomalies"
 	// ScoringUpdates is that of trainers that have no gradients for a probe.
 	ScoringUpdates Scoring = "updates"
 	// ScoringProbes is that of the built-in trainer and the PyTorch client.
@@ -41,15 +43,16 @@ func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 	}
 	f := r.getFragment(r.round + 1)
 	var rounds [2]model.ScoredRound
-	var earlier []model.Signatures
+	var signatures []model.Signatures
 	for index, round := range f.scoredRounds {
-		if index < len(rounds) {
+		if signatures = append(signatures, round.signatures); index < len(rounds) {
 			rounds[index] = round.selectLab(lab)
-		} else {
-			earlier = append(earlier, round.signatures)
 		}
 	}
-	scorer := model.NewScorer(rounds[0], rounds[1], earlier...)
+	if r.options.Scoring == ScoringAnomalies {
+		return model.ComputeAnomalyScores(signatures), nil
+	}
+	scorer := model.NewScorer(rounds[0], rounds[1], signatures)
 	var probe model.Probe
 	if r.options.Scoring != ScoringUpdates {
 		probe = f.buildProbe(lab, scorer.ListSpans())

@@ -123,7 +123,7 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 		if standing.Reputation = min(standing.Reputation+int64(divideUp(8, fragmentCount)), 255); hasEffect {
 			standing.Reputation = max(standing.Reputation*computeFactor(effect, cutoff)/255, 1)
 		}
-		standing.Reputation = min(standing.Reputation, max(383-2*standing.Harm, 24))
+		standing.Reputation = min(standing.Reputation, max(383-2*standing.Harm, 12))
 		standings = append(standings, standing)
 		scores := []byte{byte(effectBytes[participant]), byte(agreementBytes[participant]), byte(responseBytes[participant]), byte(anomalyBytes[participant])}
 		records = append(records, append([]byte{byte(standing.Reputation), byte(standing.Harm)}, scores...))
