@@ -146,7 +146,7 @@ func (c *genesisCreateCommand) loadInitialModel(options model.ImportOptions) (in
 	if err := c.declareTensors(files); err != nil {
 		return initialModel{}, err
 	}
-	imported, err := model.ImportInitialModel(files.NewReader(), options)
+	imported, err := model.ImportInitialModel(showProgress(files.NewReader(), "read", 0), options)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model %s: %w", strings.Join(c.Model, ", "), err)
 	}

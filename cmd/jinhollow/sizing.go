@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
@@ -28,6 +29,8 @@ const (
 type sizing struct {
 	nodeMemoryBytes, trainerMemoryBytes float64
 	fullDiskBytes, lightDiskBytes       float64
+	// writtenBytesPerSecond is the mean rate at which a node of a fragmented model writes fragments. It reads as much.
+	writtenBytesPerSecond float64
 	// roundBytes is what the busiest full node receives per round. It sends about as much.
 	roundBytes float64
 	// updateBytes and aggregateBytes are what a light node sends and receives per round.
@@ -58,8 +61,13 @@ func estimateSizing(config *genesis.Config) sizing {
 	transferSeconds := (max(stripeBytes*layout.GetFaultyLoad(), updateBytes/minCapacity) + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
 	processingSeconds := parameterCount * processingTimePerParameter.Seconds()
 	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
+	var writtenBytesPerSecond float64
+	if count := config.Settings.GetFragmentCount(); count > 1 {
+		writtenBytesPerSecond = float64(model.GetCheckpointSize(config, 1)) / float64(count) / config.Settings.Period().Seconds()
+	}
 	return sizing{
-		nodeMemoryBytes: nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * float64(config.Model.ParameterCount()),
+		writtenBytesPerSecond: writtenBytesPerSecond,
+		nodeMemoryBytes:       nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * float64(config.Model.ParameterCount()),
 		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)) + payloadBytes + updateBytes,
 		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
 		roundBytes:     payloadBytes + aggregateBytes,
@@ -76,8 +84,12 @@ func (s sizing) String() string {
 	if math.IsInf(s.linkMbit, 1) {
 		link = "no rate suffices at this period"
 	}
+	var diskRate string
+	if s.writtenBytesPerSecond > 0 {
+		diskRate = fmt.Sprintf("; %.0f MB/s, and %s of writes per day", math.Ceil(2*s.writtenBytesPerSecond/1e6), formatBytes(s.writtenBytesPerSecond*24*3600))
+	}
 	return fmt.Sprintf("needs memory: %s per node; a float32 trainer adds %s of host memory\n", formatBytes(s.nodeMemoryBytes), formatBytes(s.trainerMemoryBytes)) +
-		fmt.Sprintf("needs disk:   %s per full node and %s per light node, with the default retention\n", formatBytes(s.fullDiskBytes), formatBytes(s.lightDiskBytes)) +
+		fmt.Sprintf("needs disk:   %s per full node and %s per light node, with the default retention%s\n", formatBytes(s.fullDiskBytes), formatBytes(s.lightDiskBytes), diskRate) +
 		fmt.Sprintf("needs link:   %s, for up to %s per round; a light node sends %.0f MB and receives %.0f MB\n",
 			link, formatBytes(s.roundBytes), math.Ceil(s.updateBytes/1e6), math.Ceil(s.aggregateBytes/1e6)) +
 		fmt.Sprintf("needs period: at least %s at the declared capacities, which allows for a third of the full nodes failing\n", s.minPeriod)
