@@ -7,7 +7,9 @@ package blob
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
+
+// ErrAbandoned reports a download that has ended before it was complete.
+var ErrAbandoned = errors.New("the download was abandoned")
 
 // EncodeRequest returns the request for one chunk of id.
 func EncodeRequest(id aggregation.Blob, chunkIndex int) []byte {
@@ -64,6 +69,10 @@ type Buffer struct {
 	data         []byte
 	leaves       []signing.Hash
 	missingCount int
+	// prefixCount is the number of chunks before the first missing one. changed is nil, or is closed when a waiter should check again.
+	prefixCount int
+	changed     chan struct{}
+	isAbandoned bool
 }
 
 // NewBuffer returns an empty Buffer for the blob with the given root.
@@ -101,10 +110,7 @@ func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
 		return nil
 	}
 	if b.Storage == nil {
-		if b.data == nil {
-			b.data = make([]byte, b.Layout.Size)
-		}
-		copy(b.data[start:], chunk)
+		copy(b.allocateData()[start:], chunk)
 	} else if _, err := b.Storage.WriteAt(chunk, start); err != nil {
 		return err
 	}
@@ -113,7 +119,63 @@ func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
 	if b.missingCount == 0 {
 		b.tree.Store(merkle.NewTree(b.leaves))
 	}
+	for b.prefixCount < len(b.leaves) && !b.leaves[b.prefixCount].IsZero() {
+		b.prefixCount++
+	}
+	b.wakeWaiters()
 	return nil
+}
+
+func (b *Buffer) allocateData() []byte {
+	if b.data == nil {
+		b.data = make([]byte, b.Layout.Size)
+	}
+	return b.data
+}
+
+func (b *Buffer) wakeWaiters() {
+	if b.changed != nil {
+		close(b.changed)
+		b.changed = nil
+	}
+}
+
+// GetMemory returns the bytes of a blob without Storage. The caller may read only those that WaitForPrefix has confirmed.
+func (b *Buffer) GetMemory() []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.allocateData()
+}
+
+// WaitForPrefix returns once the first byteCount bytes are verified. It fails if ctx ends or Abandon is called before that.
+func (b *Buffer) WaitForPrefix(ctx context.Context, byteCount int) error {
+	for b.tree.Load() == nil {
+		b.mutex.Lock()
+		if b.changed == nil {
+			b.changed = make(chan struct{})
+		}
+		hasPrefix, isAbandoned, changed := b.prefixCount*b.Layout.ChunkSize >= byteCount, b.isAbandoned, b.changed
+		b.mutex.Unlock()
+		if hasPrefix {
+			break
+		} else if isAbandoned {
+			return ErrAbandoned
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Abandon says that the missing chunks of a blob without Storage will not be requested.
+func (b *Buffer) Abandon() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isAbandoned = true
+	b.wakeWaiters()
 }
 
 // GetContents returns the blob, which the caller must not modify, and its tree. Both are nil while a chunk is missing.

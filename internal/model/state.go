@@ -84,6 +84,11 @@ func (s *State) invalidateTree() {
 	s.getTree = sync.OnceValue(func() *merkle.Tree { return s.GetBlob().BuildTree(s.data) })
 }
 
+// setLeaves takes the hashes of all chunks.
+func (s *State) setLeaves(leaves []signing.Hash) {
+	s.getTree = sync.OnceValue(func() *merkle.Tree { return merkle.NewTree(leaves) })
+}
+
 func allocateState(version int, layout codec.Layout) *State {
 	data := make([]byte, newCheckpointBlob(version, layout.GetParameterCount()).Size)
 	copy(data, makeCheckpointPrefix(version, layout.GetParameterCount()))
@@ -172,7 +177,7 @@ func ReadState(contents io.ReaderAt, blob merkle.Blob, tensors []genesis.Tensor,
 	}
 	state, err := LoadCheckpoint(data, tensors)
 	if err == nil {
-		state.getTree = sync.OnceValue(func() *merkle.Tree { return merkle.NewTree(leaves) })
+		state.setLeaves(leaves)
 	}
 	return state, err
 }

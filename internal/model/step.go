@@ -2,16 +2,20 @@ package model
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model/legacy"
 	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
 	stepTileBlocks = 1024
+	// stepBatchBlocks is what ApplyArriving waits for at a time. It has 64 MB of state, which takes about 10 ms on 8 cores.
+	stepBatchBlocks = 128 * stepTileBlocks
 	// A momentum below minMomentum in magnitude becomes zero, so that it does not decay into slow subnormal numbers.
 	minMomentum = 0x1p-60
 )
@@ -41,8 +45,7 @@ func NewStep(config *genesis.Config, table certificate.Table) Step {
 // momentum unchanged. A step of version 2 first migrates a state of version 1.
 // After an error s is unchanged.
 func (s *State) Apply(results [][]byte, step Step) error {
-	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster, ResultBits: step.ResultBits}
-	rules.Layout.StripeCount = len(results)
+	rules := s.newRules(results, step)
 	if err := s.validateStep(rules, results, step); err != nil {
 		return err
 	}
@@ -55,11 +58,71 @@ func (s *State) Apply(results [][]byte, step Step) error {
 	if getGain(results[0]) == 0 {
 		return nil
 	}
-	blockCount := s.layout.GetTotalBlockCount()
-	parallel.ForEach((blockCount+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
-		s.stepBlocks(&rules, results, tile*stepTileBlocks, min((tile+1)*stepTileBlocks, blockCount), float32(step.Rate), float32(step.Momentum))
-	})
+	s.stepTiles(&rules, results, 0, s.layout.GetTotalBlockCount(), step)
 	return nil
+}
+
+// ApplyArriving is Apply and GetHash for results that may still be arriving, so that little work follows their last bytes.
+// waitForPrefix returns once the first byteCount bytes of a result are valid. After an error of that, s is invalid.
+func (s *State) ApplyArriving(results [][]byte, step Step, waitForPrefix func(stripe, byteCount int) error) error {
+	waitForAll := func(countBytes func(stripe int) int) (err error) {
+		for stripe := 0; stripe < len(results) && err == nil; stripe++ {
+			err = waitForPrefix(stripe, min(countBytes(stripe), len(results[stripe])))
+		}
+		return err
+	}
+	if s.version == 1 {
+		if err := waitForAll(func(int) int { return math.MaxInt }); err != nil {
+			return err
+		}
+		return s.Apply(results, step)
+	}
+	if err := waitForAll(func(int) int { return resultHeaderSize }); err != nil {
+		return err
+	}
+	rules := s.newRules(results, step)
+	if err := s.validateStep(rules, results, step); err != nil || getGain(results[0]) == 0 {
+		return err
+	}
+	leaves := make([]signing.Hash, s.GetBlob().GetChunkCount())
+	for start, blockCount := 0, s.layout.GetTotalBlockCount(); start < blockCount; start += stepBatchBlocks {
+		end := min(start+stepBatchBlocks, blockCount)
+		if err := waitForAll(func(stripe int) int { return rules.locateResultBlock(stripe, (end-stripe+len(results)-1)/len(results)) }); err != nil {
+			return err
+		}
+		s.stepTiles(&rules, results, start, end, step)
+		finalBytes, momentumOffset := 4*s.layout.NewBlockCursor().GetSpan(end-1).End, checkpointHeaderSize+4*s.GetParameterCount()
+		s.hashChunks(leaves, 0, checkpointHeaderSize+finalBytes)
+		s.hashChunks(leaves, momentumOffset, momentumOffset+finalBytes)
+	}
+	s.hashChunks(leaves, 0, len(leaves)*CheckpointChunkSize)
+	s.setLeaves(leaves)
+	return nil
+}
+
+// hashChunks sets the leaves that are zero, of the chunks within the bytes [start, end).
+func (s *State) hashChunks(leaves []signing.Hash, start, end int) {
+	blob, first := s.GetBlob(), (start+CheckpointChunkSize-1)/CheckpointChunkSize
+	parallel.ForEach(end/CheckpointChunkSize-first, func(offset int) {
+		if index := first + offset; leaves[index].IsZero() {
+			from, to := blob.GetChunkRange(index)
+			leaves[index] = blob.HashChunk(index, s.data[from:to])
+		}
+	})
+}
+
+func (s *State) newRules(results [][]byte, step Step) Rules {
+	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster, ResultBits: step.ResultBits}
+	rules.Layout.StripeCount = len(results)
+	return rules
+}
+
+// stepTiles is stepBlocks on all cores.
+func (s *State) stepTiles(rules *Rules, results [][]byte, start, end int, step Step) {
+	parallel.ForEach((end-start+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
+		first := start + tile*stepTileBlocks
+		s.stepBlocks(rules, results, first, min(first+stepTileBlocks, end), float32(step.Rate), float32(step.Momentum))
+	})
 }
 
 func (s *State) validateStep(rules Rules, results [][]byte, step Step) error {

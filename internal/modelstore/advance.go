@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -14,7 +13,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
-	"github.com/jinhollow/jinhollow/internal/store"
 )
 
 // runInOrder starts task after the earlier ones, so that only one at a time changes the current fragment.
@@ -28,20 +26,13 @@ func (s *Store) runInOrder(task func()) {
 	})
 }
 
-// startModelJob takes the parts of the aggregate that compute applies, or nil.
-func (s *Store) startModelJob(round uint64, parts [][]byte, compute func() (genesis.FragmentHashes, error)) {
-	s.runInOrder(func() {
-		var standings certificate.Optional[certificate.Standings]
-		hashes, err := compute()
-		if err == nil && parts != nil {
-			standings, err = newRules(s.history.GetConfig(round), round).ReadStandings(segmentReader(parts))
-		}
-		if _, isMissing := errors.AsType[*aggregation.MissingFragmentsError](err); err != nil && !isMissing && s.ctx.Err() == nil {
-			s.options.Logger.Error("advance the model", "error", err)
-		}
-		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
-			machine.HandleModel(now, hashes, standings, err)
-		})
+// postModel reports the result of a Step or Load.
+func (s *Store) postModel(hashes genesis.FragmentHashes, standings certificate.Optional[certificate.Standings], err error) {
+	if _, isMissing := errors.AsType[*aggregation.MissingFragmentsError](err); err != nil && !isMissing && s.ctx.Err() == nil {
+		s.options.Logger.Error("advance the model", "error", err)
+	}
+	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
+		machine.HandleModel(now, hashes, standings, err)
 	})
 }
 
@@ -50,47 +41,10 @@ func (s *Store) getNextFragment(base aggregation.Model) aggregation.Blob {
 	return base.GetCheckpoint(s.genesis.FragmentIndex(base.Round + 1))
 }
 
-// stepModel returns once the aggregate is durable: a model signature promises that it survives the deletion of the payloads.
-func (s *Store) stepModel(base aggregation.Model, job *aggregation.Step, parts [][]byte) (genesis.FragmentHashes, error) {
-	round, fragment := job.Round, s.getNextFragment(base)
-	if err := s.holdFragment(s.ctx, fragment, verifyAndFetch); err != nil {
-		return "", fmt.Errorf("read the base of round %d: %w", round, err)
-	}
-	var writer sync.WaitGroup
-	var writeError error
-	writer.Go(func() {
-		writeError = s.repeatUntilDurable(func() error {
-			// A rollback or skip of the round that was not certified may have left its checkpoint.
-			return errors.Join(s.removeFiles(s.listFragments(Checkpoint, round)...), s.writeFile(newAggregateID(round), store.ConcatReader(parts...)))
-		})
-	})
-	state := s.current.take()
-	err := s.applyRound(state, round, job.Table, parts...)
-	s.putResult(fragment.Index, state)
-	writer.Wait()
-	if err != nil {
-		return "", fmt.Errorf("apply the aggregate of round %d: %w", round, err)
-	}
-	return base.Fragments.With(int(fragment.Index), state.GetHash()), writeError
-}
-
 // putResult makes state the current fragment. A change of its format has moved it to another buffer.
 func (s *Store) putResult(index uint8, state *model.State) {
 	s.fragmentBuffer = state.GetCheckpoint()
 	s.current.put(index, state)
-}
-
-// applyRound applies the aggregate of round to state. table may be nil if the round is certified.
-func (s *Store) applyRound(state *model.State, round uint64, table certificate.Table, segments ...[]byte) error {
-	config := s.history.GetConfig(round)
-	if table == nil && !config.Settings.Has(genesis.RuleClippedMean) { // No later version's step depends on the table.
-		decision, err := s.options.Chain.GetArchive().GetDecision(round)
-		if err != nil {
-			return err
-		}
-		table = decision.Table
-	}
-	return applyAggregate(state, config, round, table, segments...)
 }
 
 // finalizeModel stores what the round of finalized has changed, and then reads the next round's fragment. The aggregate is

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -88,6 +89,13 @@ func runComputation(s *Store, job *aggregation.Computation) {
 	}
 }
 
+func computeParts(s *Store, job *aggregation.Computation) (parts []*blob.Buffer) {
+	for index := range aggregation.GetPartCount(job.Config) {
+		parts = append(parts, must(s.computePart(job, aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round})))
+	}
+	return parts
+}
+
 // partChecker panics if a part has failed.
 type partChecker struct{ aggregation.JobHandler }
 
@@ -98,10 +106,7 @@ func (partChecker) HandlePart(_ time.Duration, _ *aggregation.Computation, _ int
 // BenchmarkStepModel applies an aggregate, hashes the model and makes the aggregate durable.
 func BenchmarkStepModel(b *testing.B) {
 	s, job, weights := newTargetStore(b, 4, targetStripeCount)
-	parts := make([][]byte, targetStripeCount)
-	for index := range parts {
-		parts[index], _ = must(s.computePart(job, aggregation.Blob{Index: uint8(index), Round: 1})).GetContents()
-	}
+	parts := computeParts(s, job)
 	// The copy has no untouched pages, whose faults only round 1 would pay.
 	state := must(model.NewState(genesis.ProtocolVersion, job.Config.Model.Tensors, weights)).Clone()
 	s.current.put(0, state)

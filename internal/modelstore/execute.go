@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
@@ -31,11 +30,7 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 		s.startComputation(job)
 	}
 	for _, job := range jobs.Fetches {
-		buffer := s.getBuffer(job.Blob)
-		if buffer == nil {
-			buffer = s.startDownload(job.Blob)
-			s.setBuffer(job.Blob, buffer)
-		}
+		buffer := s.requireBuffer(job.Blob)
 		buffer.users.Add(1)
 		s.goroutines.Go(func() {
 			defer buffer.users.Done()
@@ -43,8 +38,7 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 		})
 	}
 	if job := jobs.Step; job != nil {
-		base, parts := s.finalized, s.listContents(job.Parts...)
-		s.startModelJob(job.Round, parts, func() (genesis.FragmentHashes, error) { return s.stepModel(base, job, parts) })
+		s.startStep(job)
 	}
 	if jobs.Load != nil {
 		s.startLoad(*jobs.Load)
@@ -66,6 +60,8 @@ func (s *Store) setBuffer(id aggregation.Blob, buffer *heldBlob) {
 	defer s.mutex.Unlock()
 	if replaced := s.buffers[id]; replaced != nil && replaced.file != nil {
 		s.goroutines.Go(replaced.close)
+	} else if replaced != nil {
+		replaced.Abandon()
 	}
 	if buffer == nil {
 		delete(s.buffers, id)
@@ -74,15 +70,14 @@ func (s *Store) setBuffer(id aggregation.Blob, buffer *heldBlob) {
 	}
 }
 
-// listContents returns the bytes of each blob, or nil for one that is not complete in memory.
-func (s *Store) listContents(ids ...aggregation.Blob) [][]byte {
-	contents := make([][]byte, len(ids))
-	for index, id := range ids {
-		if buffer := s.getBuffer(id); buffer != nil {
-			contents[index], _ = buffer.GetContents()
-		}
+// requireBuffer returns the buffer of id, which is empty if it had none.
+func (s *Store) requireBuffer(id aggregation.Blob) *heldBlob {
+	buffer := s.getBuffer(id)
+	if buffer == nil {
+		buffer = s.startDownload(id)
+		s.setBuffer(id, buffer)
 	}
-	return contents
+	return buffer
 }
 
 // useBlobs returns those of ids that are complete. They stay readable until release is called.

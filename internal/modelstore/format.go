@@ -3,7 +3,6 @@ package modelstore
 import (
 	"bytes"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -48,17 +47,16 @@ func getPartStripes(config *genesis.Config, index int) availability.StripeSet {
 	return availability.StripeSet(0).With(index)
 }
 
-// applyAggregate advances state by the aggregate that is the concatenation of segments, each of which holds whole results.
-func applyAggregate(state *model.State, config *genesis.Config, round uint64, table certificate.Table, segments ...[]byte) error {
+// splitResults returns the stripes' results in the aggregate of round, which is the concatenation of segments. Each holds whole results.
+func splitResults(config *genesis.Config, round uint64, segments ...[]byte) (results [][]byte) {
 	rules := newRules(config, round)
-	var results [][]byte
 	for _, segment := range segments {
 		for len(segment) > 0 {
 			size := rules.GetResultSize(len(results))
 			results, segment = append(results, segment[:size]), segment[size:]
 		}
 	}
-	return state.Apply(results, model.NewStep(config, table))
+	return results
 }
 
 // migrateState converts state to the format of config, which is all that a round without updates does.
@@ -71,7 +69,7 @@ func migrateState(state *model.State, config *genesis.Config) error {
 			return err
 		}
 	}
-	return applyAggregate(state, config, config.FirstRound, nil, results...)
+	return state.Apply(results, model.NewStep(config, nil))
 }
 
 // segmentReader reads the concatenation of segments, each of which holds whole results. No read spans two.

@@ -3,6 +3,7 @@ package modelstore
 import (
 	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
@@ -22,9 +23,10 @@ func (s *Store) startLoad(job aggregation.Load) {
 	}
 	downloads, release := s.useBlobs(checkpoints...)
 	heldRound := s.finalized.Round
-	s.startModelJob(job.Round, nil, func() (genesis.FragmentHashes, error) {
-		defer release()
-		return s.loadModel(job, downloads, heldRound)
+	s.runInOrder(func() {
+		hashes, err := s.loadModel(job, downloads, heldRound)
+		release()
+		s.postModel(hashes, certificate.Optional[certificate.Standings]{}, err)
 	})
 }
 

@@ -49,7 +49,12 @@ type testRound struct {
 
 // newTestRun returns lastRound rounds. sourceRounds maps each skip and rollback to the round whose model it takes.
 func newTestRun(fragmentCount int, lastRound uint64, sourceRounds map[uint64]uint64) *testRun {
-	random, tensors := rand.New(rand.NewPCG(1, 1)), []genesis.Tensor{{Name: "bias", Shape: []int{5}}, {Name: "weight", Shape: []int{13, 70}}}
+	tensors := []genesis.Tensor{{Name: "bias", Shape: []int{5}}, {Name: "weight", Shape: []int{13, 70}}}
+	return newTestRunOf(tensors, lastRound, sourceRounds, func(settings *genesis.Settings) { settings.FragmentCount = fragmentCount })
+}
+
+func newTestRunOf(tensors []genesis.Tensor, lastRound uint64, sourceRounds map[uint64]uint64, edit func(*genesis.Settings)) *testRun {
+	random := rand.New(rand.NewPCG(1, 1))
 	generateValues := func(count int) (values []float32) {
 		for range count {
 			values = append(values, float32(0.01*random.NormFloat64()))
@@ -58,7 +63,7 @@ func newTestRun(fragmentCount int, lastRound uint64, sourceRounds map[uint64]uin
 	}
 	weights := generateValues(genesis.Model{Tensors: tensors}.ParameterCount())
 	run := &testRun{Network: testnetwork.New(5, 4, func(file *genesis.File) {
-		file.Settings.FragmentCount = fragmentCount
+		edit(&file.Settings)
 		file.Model = testmodel.BuildWithSettings(file.Settings, tensors, weights, nil)
 	})}
 	config, initial := run.Config, testRound{Model: aggregation.NewModel(0, run.Config.InitialFragmentHashes())}
@@ -352,7 +357,7 @@ func TestDamagedOrDeletedFragmentsAreRebuilt(t *testing.T) {
 				} else if !strings.HasSuffix(mode, "start") {
 					breakFile()
 				}
-				restarted.requireModels(lastRound)
+				restarted.requireModels(append(must(restarted.ListModels()), lastRound)...)
 				restarted.advanceTo(lastRound + uint64(2*fragmentCount))
 				if file, err := restarted.files.open(id); err == nil && !restarted.isCertified(id, file) {
 					t.Errorf("%s was %s, and is not repaired", id, mode)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -28,7 +29,7 @@ type fragmentRound struct {
 	directory string
 	job       *aggregation.Computation
 	// parts is the aggregate. The node computes those in job.Indexes.
-	parts [][]byte
+	parts []*blob.Buffer
 	base  aggregation.Model
 	// measure runs each phase.
 	measure func(phase string, run func())
@@ -44,19 +45,12 @@ func newFragmentRound(tb testing.TB, parameterCount int) *fragmentRound {
 	})
 	config, s := r.job.Config, r.store
 	r.job.Indexes = availability.NewLayout(config).SortByRank(availability.NewLayout(config).GetPrimaryStripes(0), 0)
-	for index := range aggregation.GetPartCount(config) {
-		r.parts = append(r.parts, r.computePart(index))
-	}
+	r.parts = computeParts(s, r.job)
 	state := must(model.NewState(genesis.ProtocolVersion, config.Fragment(1).Tensors, weights))
 	r.base = aggregation.NewModel(0, config.InitialFragmentHashes().With(1, state.GetHash()))
 	s.putResult(1, state)
 	must(s.writeCurrentFragment(r.base.GetCheckpoint(1), fileID{Checkpoint, 0, 1}))
 	return r
-}
-
-func (r *fragmentRound) computePart(index int) []byte {
-	part, _ := must(r.store.computePart(r.job, aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: 1})).GetContents()
-	return part
 }
 
 // run takes the fragment from a file that is not in the page cache, and replaces that file with the result.
@@ -91,6 +85,8 @@ func BenchmarkFragmentRound(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		maxBytes = max(maxBytes, stats.Sys-stats.HeapReleased)
 	}
+	r.run() // The first round takes the page faults of its buffers.
+	clear(totals)
 	for b.Loop() {
 		r.run()
 	}

@@ -114,7 +114,10 @@ func (m *storedFragment) replayVersion1Round(round uint64) error {
 		s.suspectFile(id)
 		return fmt.Errorf("the aggregate of round %d is %w", round, ErrUnavailable)
 	}
-	err = s.applyRound(state, round, nil, data)
+	step, err := s.newStep(round, nil)
+	if err == nil {
+		err = state.Apply(splitResults(s.history.GetConfig(round), round, data), step)
+	}
 	m.Base, m.base = state.NewReader(), fileID{}
 	return err
 }
