@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -42,6 +43,8 @@ type cluster struct {
 	certified []certificate.ModelStatement
 	// signers counts the nodes that have signed each statement.
 	signers map[certificate.ModelStatement]int
+	// partChunkCount starts as partChunks.
+	partChunkCount int64
 	// drawNoteDelay, if set, replaces gossipDelay for notes.
 	drawNoteDelay func() time.Duration
 }
@@ -57,6 +60,8 @@ type testNode struct {
 	resultSalt       byte
 	// The downlink takes chunkTime per chunk, and is busy until downlinkFreeAt.
 	chunkTime, downlinkFreeAt time.Duration
+	// The node serves no blob of refusedRound, unless that is 0.
+	refusedRound uint64
 	// unreadable holds the stripes whose computation fails.
 	unreadable availability.StripeSet
 
@@ -65,6 +70,8 @@ type testNode struct {
 	manifests      map[Blob][]signing.Hash
 	// heldModel is the finalized one. It has no fragments while a Step modifies it.
 	heldModel Model
+	// step is the Step that waits for its parts, or nil.
+	step *Step
 
 	headRound                  uint64
 	finalized                  *Model
@@ -86,6 +93,7 @@ func newFragmentedCluster(t *testing.T, labCount, fullNodeCount, stripeCount, fr
 		file.Settings.Stripes, file.Settings.FragmentCount, file.Model.InitialHash = stripeCount, fragmentCount, signing.Hash{1}
 	}).Config
 	c := &cluster{t: t, config: config, layout: availability.NewLayout(config), signers: map[certificate.ModelStatement]int{}}
+	c.partChunkCount = partChunks
 	c.certified = []certificate.ModelStatement{GetInitialStatement(config)}
 	for id := range genesis.Participant(labCount) {
 		n := &testNode{cluster: c, id: id}
@@ -109,7 +117,7 @@ func (c *cluster) getModel(round uint64) Model {
 }
 
 func (c *cluster) GetBlobSize(blob Blob) int64 {
-	return ChunkBytes * map[BlobKind]int64{BlobPart: partChunks, BlobManifest: 1, BlobCheckpoint: checkpointChunks}[blob.Kind]
+	return ChunkBytes * map[BlobKind]int64{BlobPart: c.partChunkCount, BlobManifest: 1, BlobCheckpoint: checkpointChunks}[blob.Kind]
 }
 
 func (c *cluster) listFullNodes() []*testNode { return c.nodes[:len(c.config.FullNodes)] }
@@ -312,6 +320,10 @@ func (n *testNode) storeCertificate(model *certificate.Model) {
 func (n *testNode) executeJobs(jobs *Jobs) {
 	c := n.cluster
 	for _, blob := range jobs.Releases {
+		if n.step != nil && !n.memory[blob] && slices.Contains(n.step.Parts, blob) {
+			n.step = nil
+			n.input(jobDelay, func() { n.HandleModel(c.Now(), "", certificate.Optional[certificate.Standings]{}, errNotStored) })
+		}
 		delete(n.memory, blob)
 		delete(n.chunkCounts, blob)
 	}
@@ -330,7 +342,10 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 	for _, job := range jobs.Fetches {
 		n.fetchChunk(job)
 	}
-	if job := jobs.Step; job != nil {
+	n.step = cmp.Or(jobs.Step, n.step)
+	isArriving := func(part Blob) bool { return !n.memory[part] && part.Round <= n.headRound }
+	if job := n.step; job != nil && !slices.ContainsFunc(job.Parts, isArriving) {
+		n.step = nil
 		fragments := n.stepModel(job)
 		n.input(jobDelay, func() { n.HandleModel(c.Now(), fragments, certificate.Optional[certificate.Standings]{}, nil) })
 	}
@@ -396,7 +411,7 @@ func (n *testNode) fetchChunk(job Fetch) {
 	}
 	n.downlinkFreeAt = max(n.downlinkFreeAt, c.Now()) + n.chunkTime
 	n.input(n.downlinkFreeAt-c.Now()+2*messageDelay, func() {
-		if !server.memory[job.Blob] && !server.stored[job.Blob] {
+		if !server.memory[job.Blob] && !server.stored[job.Blob] || job.Blob.Round > 0 && job.Blob.Round == server.refusedRound {
 			n.HandleFetch(c.Now(), job, nil, machine.ErrRefused)
 			return
 		}

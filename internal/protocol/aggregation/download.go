@@ -392,7 +392,11 @@ func (m *Machine) rotateExtraPeers() []genesis.Participant {
 		if len(busy) == extraPeerCount {
 			busy = busy[1:]
 		}
-		precedesRoster := m.model.state == stateMissing || m.model.Round+1 < m.history.GetConfig(m.certifiedRound+1).FirstRound
+		neededRound := m.model.Round + 1
+		if m.model.state == stateWorking {
+			neededRound--
+		}
+		precedesRoster := m.model.state == stateMissing || neededRound < m.history.GetConfig(m.certifiedRound+1).FirstRound
 		isOther := func(peer genesis.Participant) bool {
 			return m.announcer.findSource(peer) < 0 && (m.peerConfig.IsFull(peer) || precedesRoster || len(m.retrievals) > 0)
 		}

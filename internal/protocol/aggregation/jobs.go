@@ -69,6 +69,8 @@ type Fetch struct {
 // of the previous round. Its result goes to Machine.HandleModel.
 type Step struct {
 	Round uint64
+	// Parts of a certified round may still be downloading. The executor then applies them as their chunks arrive, and
+	// fails if one is released before it is complete.
 	Parts []Blob
 	// Table is the decided table. It is nil if the round is certified.
 	Table certificate.Table

@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -11,11 +12,16 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
+// minStreamedPartBytes is the size of a part from which a light node steps while it downloads. A full node completes one
+// part after another instead, because it serves only whole ones.
+const minStreamedPartBytes = 8 * ChunkBytes
+
 // modelState is the state of the one model that the executor has in memory.
 //
 //	State     Event                                                      Next state
 //	missing   a served checkpoint is stored or downloaded: Load          working
 //	holding   the next aggregate is held, and decided or certified: Step working
+//	holding   a light node knows the large parts of a certified one: Step working
 //	holding   the next round is a rollback or is skipped: Load           working
 //	holding   full nodes no longer serve the next aggregate              missing
 //	working   the job succeeds                                           computed
@@ -46,6 +52,8 @@ type modelProgress struct {
 	retryAt time.Duration
 	// onFailure is, in stateWorking, the state after a failure of the job.
 	onFailure *modelProgress
+	// arrivingParts are, in stateWorking, those of a Step that has started before the end of their download.
+	arrivingParts []Blob
 	// prefetched are the parts of the next round that a node without that round downloads before they are certified.
 	prefetched rootSet
 }
@@ -65,6 +73,8 @@ func (m *Machine) advanceModel() {
 	switch {
 	case model.state == stateMissing:
 		m.loadServedCheckpoint()
+	case model.arrivingParts != nil:
+		m.requireArrivingParts()
 	case model.state == stateWorking:
 		m.requireFragments(&model.onFailure.partial)
 	case model.state != stateHolding:
@@ -129,11 +139,28 @@ func (m *Machine) followCertifiedModel(round uint64) {
 		m.startLoad(round, NewModel(round, m.certified.GetFragmentHashes()))
 		return
 	}
-	parts := m.requireAggregate(Blob{Kind: BlobManifest, Round: round, Root: m.certified.AggregateRoot}, reasonCertified)
-	for _, part := range parts {
-		m.offerPart(part)
+	manifest := Blob{Kind: BlobManifest, Round: round, Root: m.certified.AggregateRoot}
+	if parts := m.requireAggregate(manifest, reasonCertified); parts != nil {
+		for _, part := range parts {
+			m.offerPart(part)
+		}
+		m.startStep(parts, nil)
+	} else if parts := m.requireManifest(manifest, reasonCertified); !m.isFull && parts != nil && m.history.GetBlobSize(parts[0]) >= minStreamedPartBytes {
+		m.startStep(parts, nil)
+		m.model.arrivingParts = parts
 	}
-	m.startStep(parts, nil)
+}
+
+// requireArrivingParts downloads the parts of the running Step side by side, because each range of the fragment has blocks in
+// all of them. It releases them, which fails the Step, once peers no longer serve them.
+func (m *Machine) requireArrivingParts() {
+	if !m.isServed(m.model.Round - 1) {
+		return
+	}
+	for _, part := range m.model.arrivingParts {
+		m.require(part, reasonCertified)
+	}
+	slices.SortStableFunc(m.downloader.order, func(a, b *download) int { return cmp.Compare(len(b.queue), len(a.queue)) })
 }
 
 // startStep does nothing if parts is nil.
@@ -162,5 +189,6 @@ func (m *Machine) HandleModel(now time.Duration, fragments genesis.FragmentHashe
 		}
 		return
 	}
-	m.model.state, m.model.Model, m.model.standings, m.model.onFailure = stateComputed, NewModel(m.model.Round, fragments), standings, nil
+	m.model.state, m.model.Model, m.model.standings = stateComputed, NewModel(m.model.Round, fragments), standings
+	m.model.onFailure, m.model.arrivingParts = nil, nil
 }

@@ -40,6 +40,8 @@ var mutants = [][4]string{
 	{"checkpoint download always restarts", "checkpoint.go", "isStillServed && m.isCheckpointAdvanced()", "isStillServed && false"},
 	{"any stated fragment hash", "certificate.go", "statement.FragmentHashes.ModelHash() == statement.ModelHash", "true"},
 	{"no resumed checkpoint", "checkpoint.go", "round = resumed", ""},
+	{"arriving parts are never released", "model.go", "!m.isServed(m.model.Round - 1)", "false"},
+	{"arriving parts in turn", "model.go", "cmp.Compare(len(b.queue), len(a.queue))", "cmp.Compare(0, 0)"},
 	{"only neighbours are asked", "download.go", "\tif isSearching &&", "\tif false &&"},
 	{"unbounded repeats", "download.go", "return len(flow.extraCalls) < m.timing.ExtraCallCount", "return true"},
 	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},

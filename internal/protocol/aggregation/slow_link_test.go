@@ -88,3 +88,46 @@ func TestSlowCatchUpKeepsItsModelAcrossAConnectionReset(t *testing.T) {
 		t.Errorf("the node has discarded the model of round %d", heldRound)
 	}
 }
+
+// newStreamingCluster returns a light node that has started the Step of round 1, of whose aggregate it lacks most.
+func newStreamingCluster(t *testing.T) (*cluster, *testNode) {
+	c := newCluster(t, 5, 4, 4)
+	light, table := c.nodes[4], c.newTable(5)
+	c.partChunkCount, light.chunkTime = 64, 50*time.Millisecond
+	c.cutRound(table, 0)
+	c.decideRound(0, table, "")
+	for light.step == nil {
+		if c.RunFor(jobDelay); c.Now() > 6*time.Second {
+			t.Fatal("the light node has not started its step during the download")
+		}
+	}
+	return c, light
+}
+
+func TestLightNodeStepsWhileItDownloadsThePartsSideBySide(t *testing.T) {
+	c, light := newStreamingCluster(t)
+	parts := light.step.Parts
+	c.RunFor(11*time.Second - c.Now())
+	for _, part := range parts {
+		if count := light.chunkCounts[part]; count < 32 {
+			t.Errorf("part %d has %d of 64 chunks near the end of the download, expected at least half", part.Index, count)
+		}
+	}
+	c.RunFor(10 * time.Second)
+	c.requireFinalized(1)
+}
+
+func TestStepEndsWhenPeersNoLongerServeItsParts(t *testing.T) {
+	c, light := newStreamingCluster(t)
+	for _, fullNode := range c.listFullNodes() {
+		fullNode.refusedRound = 1
+	}
+	for range ServedCycles + CheckpointCycles {
+		c.runRound()
+	}
+	c.RunFor(time.Minute)
+	c.requireFinalized(c.getOpenRound() - 1)
+	if light.stepCount > CheckpointCycles+1 {
+		t.Errorf("the node took %d steps, expected only those after a checkpoint", light.stepCount)
+	}
+}

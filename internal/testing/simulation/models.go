@@ -31,9 +31,10 @@ type modelExecutor struct {
 	current *aggregation.Model
 	// receivedChunks holds the chunks of each blob in memory.
 	receivedChunks map[aggregation.Blob]lattice.Set[int]
-	// pendingSwapCount is the number of finalized fragments that are not yet replaced in memory by the next. afterSwaps waits for them.
+	// pendingSwapCount is the number of finalized fragments that are not yet replaced in memory by the next.
 	pendingSwapCount int
-	afterSwaps       func()
+	// step is nil unless a Step waits for those or for chunks.
+	step *runningStep
 }
 
 // newModelExecutor restores the newest certified model that the disk can rebuild.
@@ -139,6 +140,7 @@ func (e *modelExecutor) execute(jobs *aggregation.Jobs) {
 		e.loadCheckpoint(jobs.Load)
 	}
 	for _, blob := range jobs.Releases {
+		e.abortStep(blob)
 		delete(e.receivedChunks, blob)
 	}
 }
@@ -173,9 +175,8 @@ func (e *modelExecutor) getFragmentSize(round uint64) int {
 }
 
 func (e *modelExecutor) finishSwap() {
-	if e.pendingSwapCount--; e.pendingSwapCount == 0 && e.afterSwaps != nil {
-		machine.Take(&e.afterSwaps)()
-	}
+	e.pendingSwapCount--
+	e.advanceStep()
 }
 
 // writeInSlices calls finish once byteCount bytes are durable. Other writes wait for at most one slice of them.
@@ -230,6 +231,7 @@ func (e *modelExecutor) fetchChunk(fetch aggregation.Fetch) {
 		if err == nil {
 			received.Add(fetch.Chunk)
 			e.lastTransferTimes[e.id] = e.Now()
+			e.advanceStep()
 		}
 		roots, _ := response.Value.([]signing.Hash)
 		e.replica.GetModels().HandleFetch(e.Now(), fetch, roots, err)
@@ -257,30 +259,6 @@ func (e *modelExecutor) serveFetch(fetch aggregation.Fetch) (simnet.Packet, erro
 		roots = append(roots, part.Root)
 	}
 	return simnet.Packet{Value: roots, ValueBytes: e.getBlobSize(blob)}, nil
-}
-
-func (e *modelExecutor) stepModel(step *aggregation.Step) {
-	isMissing := func(part aggregation.Blob) bool { return !e.hasBlob(part) }
-	if e.current == nil || e.current.Round+1 != step.Round || slices.ContainsFunc(step.Parts, isMissing) {
-		e.fail("data plane: node %d applies the aggregate of round %d without all its parts and its base model", e.id, step.Round)
-		return
-	}
-	if e.pendingSwapCount > 0 {
-		// The executor keeps the parts, which the machine may release.
-		e.afterSwaps = func() { e.applyStep(step) }
-	} else {
-		e.applyStep(step)
-	}
-}
-
-func (e *modelExecutor) applyStep(step *aggregation.Step) {
-	fragments, err := e.applyAggregate(step.Parts), e.writeError
-	stepTime := e.computeOnAllCores(getWorkTime(e.getFragmentSize(step.Round)/checkpointBytesPerParameter, stepParametersPerSecond))
-	if e.current = nil; err == nil {
-		e.disk.aggregates[step.Round] = step.Parts
-	}
-	writeTime := e.host.WriteDisk(len(step.Parts) * e.getBlobSize(step.Parts[0]))
-	e.host.After(max(writeTime, stepTime), func() { e.reportModel(fragments, err) })
 }
 
 func (e *modelExecutor) reportModel(fragments genesis.FragmentHashes, err error) {
