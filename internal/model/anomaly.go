@@ -23,6 +23,10 @@ const (
 	maxReplayDistance = 0.06
 	// Rescaling and requantizing change no sign, except in blocks that become zero.
 	maxIdenticalDistance = 0.005
+	// A slow lab repeats most rows of a large vocabulary, but trains the other tensors anew. Noise rarely changes half of a byte's signs.
+	maxRetrainedShare = 0.005
+	// maxAnomaly raises the harm to its maximum.
+	maxAnomaly = 4
 )
 
 // change compares a lab's update with its previous one of the same fragment.
@@ -31,8 +35,9 @@ type change struct {
 	current, previous   signature
 	// distance is the share of the signs that differ between the two.
 	distance float64
-	// agreement is the median cosine of the update to the peers' updates, and response that of the change to their changes.
-	agreement, response float64
+	// agreement is the median cosine of the update to the peers' updates, averaged with that of the previous ones.
+	// spread is the median deviation of those cosines, and response the median cosine of the change to the peers' changes.
+	agreement, spread, response float64
 	// signal is the mean square of the latter cosines, in multiples of that of independent noise.
 	signal float64
 	// peerDistance is the distance of the update to the nearest peer's.
@@ -86,6 +91,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 	c.typical = change{
 		distance:     c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
 		peerDistance: c.findQuantile(1, 2, func(lab *change) float64 { return lab.peerDistance }),
+		spread:       c.findQuantile(1, 2, func(lab *change) float64 { return lab.spread }),
 		agreement:    c.findQuantile(2, 3, func(lab *change) float64 { return lab.agreement }),
 		response:     c.findQuantile(2, 3, func(lab *change) float64 { return lab.response }),
 		signal:       c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
@@ -132,27 +138,34 @@ func (c *comparison) drawPeers() (peers []peer) {
 func (c *comparison) compareWithPeers(lab *change, peers []peer) {
 	// No single peer gives a lab a signal.
 	const maxSignal = 9
-	var agreements, responses []float64
+	var agreements, previousAgreements, responses []float64
 	var drawCounts []int
 	lab.peerDistance = 1
 	for _, other := range peers {
 		if other.change == lab {
 			continue
 		}
-		distance, response := c.computeDistance(lab.current, other.current, 1), 0.0
+		distance, previousDistance, response := c.computeDistance(lab.current, other.current, 1), c.computeDistance(lab.previous, other.previous, 1), 0.0
 		if lab.distance*other.distance > 0 {
-			product := c.computeDistance(lab.current, other.previous, 1) + c.computeDistance(lab.previous, other.current, 1) -
-				c.computeDistance(lab.previous, other.previous, 1) - distance
+			product := c.computeDistance(lab.current, other.previous, 1) + c.computeDistance(lab.previous, other.current, 1) - previousDistance - distance
 			response = product / 2 / math.Sqrt(lab.distance*other.distance)
 		}
-		agreements, responses, drawCounts = append(agreements, 1-2*distance), append(responses, response), append(drawCounts, other.drawCount)
+		agreements, previousAgreements = append(agreements, 1-2*distance), append(previousAgreements, 1-2*previousDistance)
+		responses, drawCounts = append(responses, response), append(drawCounts, other.drawCount)
 		lab.signal += float64(other.drawCount) * min(response*response*c.bitCount, maxSignal)
 		lab.peerDistance = min(lab.peerDistance, distance)
 	}
-	if drawCount := weighted.Sum(drawCounts); drawCount > 0 {
-		lab.agreement, lab.response = weighted.Sort(agreements, drawCounts).Select(drawCount/2), weighted.Sort(responses, drawCounts).Select(drawCount/2)
-		lab.signal /= float64(drawCount)
+	drawCount := weighted.Sum(drawCounts)
+	if drawCount == 0 {
+		return
 	}
+	findMedian := func(values []float64) float64 { return weighted.Sort(values, drawCounts).Select(drawCount / 2) }
+	agreement := findMedian(agreements)
+	for index, value := range agreements {
+		agreements[index] = math.Abs(value - agreement)
+	}
+	lab.agreement, lab.spread = (agreement+findMedian(previousAgreements))/2, findMedian(agreements)
+	lab.response, lab.signal = findMedian(responses), lab.signal/float64(drawCount)
 }
 
 // getNoise returns the deviation of the cosine of two independent signatures.
@@ -177,7 +190,9 @@ func (c *comparison) getPeerShare() float64 { return min(float64(len(c.changes)-
 // to the model's steps in the opposite way. That is a flipped update, or the negation of earlier ones.
 func (c *comparison) measureOpposition(lab *change) float64 {
 	const recovery = 0.4
-	opposition := (min(c.typical.agreement, 0) - lab.agreement) / max(math.Abs(c.typical.agreement), 4*c.getNoise()/math.Sqrt(c.getPeerShare()))
+	// The noise of a tiny model has a low rank, so its labs oppose each other strongly by chance.
+	unit := max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.5*c.typical.spread)/math.Sqrt(c.getPeerShare()))
+	opposition := (min(c.typical.agreement, 0) - lab.agreement) / unit
 	inversion := -lab.response / max(c.typical.response, 2*c.getNoise())
 	evidence := 1.5*clamp(inversion, -0.2, 1) + clamp(3*(c.getChangeRatio(lab)-0.65), -1, 1)
 	return clamp(2*(opposition-0.2), 0, 1)*(min(evidence, 1.5)+recovery) - recovery
@@ -205,11 +220,13 @@ func (c *comparison) measureReplay(lab *change) float64 {
 		for _, earlier := range round.labs {
 			if earlier != nil {
 				distance := c.computeDistance(lab.current, earlier, limit)
-				if distance < min(limit, maxIdenticalDistance) {
-					return 4
-				} else if distance < limit {
-					anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))
+				if distance >= limit || float64(lab.current.countRetrainedBytes(earlier)) > maxRetrainedShare*c.bitCount/8 {
+					continue
 				}
+				if distance < maxIdenticalDistance {
+					return maxAnomaly
+				}
+				anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))
 			}
 		}
 	}

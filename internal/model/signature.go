@@ -89,6 +89,16 @@ func (s signature) countDifferences(other signature, limit int) (count int) {
 	return count
 }
 
+// countRetrainedBytes returns the number of bytes in which s differs from other by at least half of the signs.
+func (s signature) countRetrainedBytes(other signature) (count int) {
+	for index, word := range s {
+		for differences := word ^ other[index]; differences != 0; differences >>= 8 {
+			count += min(bits.OnesCount8(uint8(differences))/4, 1)
+		}
+	}
+	return count
+}
+
 // Signatures holds those of one aggregate, over all its stripes. The zero value is empty.
 type Signatures struct {
 	roster Roster

@@ -1,6 +1,7 @@
 package matrix
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,7 +20,9 @@ func generateVector(random *rand.Rand, length int, deviation float64) []float32 
 }
 
 func startHonestRun(t *testing.T, options networkOptions) *run {
-	options.Tensors, options.Defense = []genesis.Tensor{{Name: "weight", Shape: []int{len(options.Weights)}}}, DefenseFull
+	if options.Defense = DefenseFull; options.Tensors == nil {
+		options.Tensors = []genesis.Tensor{{Name: "weight", Shape: []int{len(options.Weights)}}}
+	}
 	r, err := newRun(options, AttackNone, 1)
 	if err != nil {
 		t.Fatal(err)
@@ -57,6 +60,85 @@ func TestEmbeddingWithWeightDecayIsAccepted(t *testing.T) {
 			}
 			if isDrawn := r.buildHolderLayout().IsDrawn(); isDrawn != (fullNodeCount > 0) {
 				t.Fatalf("IsDrawn is %v", isDrawn)
+			}
+		})
+	}
+}
+
+// The statistical checks of protocol version 4 refused each of these labs.
+func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
+	const labCount, denseCount, parameterCount = 10, 320, 32_320
+	// A function returns one value of an update. Each of its arguments is an independent standard normal value: common is the same
+	// for all labs and rounds, own for all rounds of a lab, epoch for every second one, and factors for all indexes of an update.
+	type parts struct {
+		lab, index                int
+		common, own, epoch, noise float32
+		factors, directions       [8]float32
+	}
+	combineDirections := func(p parts, rank int) (sum float32) {
+		for index := range rank {
+			sum += p.factors[index] * p.directions[index] / float32(math.Sqrt(float64(rank)))
+		}
+		return sum
+	}
+	for name, getValue := range map[string]func(parts) float32{
+		"minority language": func(p parts) float32 {
+			if p.lab < 3 {
+				return -0.35*p.common + p.own + 0.35*p.noise
+			}
+			return 0.35*p.common + 0.5*p.own + 0.6*p.noise
+		},
+		"fixed batch order": func(p parts) float32 {
+			if p.lab == 0 {
+				return p.epoch + 0.05*p.noise
+			}
+			return p.noise
+		},
+		"few steps and a large vocabulary": func(p parts) float32 {
+			if p.index < denseCount {
+				return p.common/2 + p.noise
+			}
+			return p.common + []float32{0.001, 0.3}[min(p.lab, 1)]*p.noise
+		},
+		"rank 1": func(p parts) float32 { return combineDirections(p, 1) + p.noise },
+		"rank 3": func(p parts) float32 { return combineDirections(p, 3) + p.noise },
+		"rank 8": func(p parts) float32 { return combineDirections(p, 8) + p.noise },
+	} {
+		t.Run(name, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, 2))
+			r := startHonestRun(t, networkOptions{
+				Weights: make([]float32, parameterCount), LabCount: labCount, Scoring: ScoringAnomalies, Settings: map[string]any{"stripes": 2},
+				Tensors: []genesis.Tensor{{Name: "dense", Shape: []int{denseCount}}, {Name: "vocabulary", Shape: []int{parameterCount - denseCount}}},
+			})
+			common, directions := generateVector(random, parameterCount, 1), generateVector(random, 8*parameterCount, 1)
+			steady := generateVector(random, 3*labCount*parameterCount, 1)
+			paidCounts := make([]int, labCount)
+			const roundCount = 34
+			for round := range roundCount {
+				updates := make([][]float32, labCount)
+				for lab := range updates {
+					updates[lab] = generateVector(random, parameterCount, 1)
+					p := parts{lab: lab, factors: [8]float32(generateVector(random, 8, 1))}
+					for index, noise := range updates[lab] {
+						own := steady[3*(lab*parameterCount+index):]
+						p.index, p.common, p.own, p.epoch, p.noise, p.directions = index, common[index], own[2], own[round%2], noise, [8]float32(directions[8*index:])
+						updates[lab][index] = getValue(p) / 100
+					}
+				}
+				outcomes, err := r.runRound(t.Context(), updates)
+				for lab, result := range outcomes {
+					if !result.Accepted {
+						t.Errorf("round %d: lab %d has the outcome %+v, expected an accept", round+1, lab, result)
+					} else if result.Paid {
+						paidCounts[lab]++
+					}
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			if 100*slices.Min(paidCounts) < 97*roundCount {
+				t.Errorf("the labs are paid in %v of %d rounds, expected at least 97%%", paidCounts, roundCount)
 			}
 		})
 	}
