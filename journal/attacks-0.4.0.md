@@ -21,7 +21,7 @@ python python/benchmarks/attack_matrix.py --texts .tools/texts/evaluation --outp
 
 20 labs, 8 local steps and 30 rounds from the start. The seed is 521, or 524 and 525 for the large labs' `sign_flip`. **One run is noisy:** `replay` differs from the honest labs alone
 only by the attackers' honest updates of round 1. The rows of `replay`, `copy`, `stripe_poison`, `sign_flip` and `label_flip` are of the present audit; `share` and the large labs' `sign_flip` precede the last changes to `outlier` and `mixture`.
-The others precede the [waivers](../docs/protocol.md#approval), and all of those but `decoy` precede some rules of `opposed`.
+The others precede the waivers, and all of those but `decoy` precede some rules of `opposed`.
 
 | Attack | 6 equal | 14 small | 2 large | 6 overstating |
 |---|---|---|---|---|

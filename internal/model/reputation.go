@@ -155,6 +155,7 @@ func (t scoreTable) findMedian(roster Roster) int {
 
 // computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
 // update like the typical one should have the typical effect, and an unlike one at least none. Every response should be at least 0.
+// An anomaly is a change of the harm already.
 // Each score is taken at the bound that favours the lab, so false scores hardly raise its harm.
 func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int {
 	effects, agreements, responses := bounds[codec.Effect].high, bounds[codec.Agreement].low, bounds[codec.Response].high

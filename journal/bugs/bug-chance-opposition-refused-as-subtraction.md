@@ -1,6 +1,8 @@
 # An honest update that opposes an earlier one by chance is refused as `subtraction`
 
-Status: open
+Status: fixed
+
+**Fixed by** the [exact audit](../reputation.md#the-audit), which has no such check. `TestUnusualHonestLabsAreAcceptedAndPaid` replaces the tests below, and the rest of this entry describes the earlier audit.
 
 **Found by** a model-run tester, who saw 4 of about 670 honest updates of a small MLP refused on real nodes, as `mixture` and `subtraction`.
 

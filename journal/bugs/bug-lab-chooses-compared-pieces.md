@@ -1,6 +1,8 @@
 # A lab can choose the pieces that the audit compares
 
-Status: open
+Status: fixed
+
+**Fixed by** the [exact audit](../reputation.md#the-audit), which has no such check. `TestVerdictsDependOnNoOtherUpdateOfTheRound` replaces the tests below, and the rest of this entry describes the earlier audit.
 
 - **Found by:** a review of the tests that the rule for [waiting for updates](../waiting-for-updates.md) replaced.
 - **How it shows:** a holder audits whichever pieces of a starving update are complete. The audit compares each piece with the median of the others, so a lab that delays pieces chooses that median.

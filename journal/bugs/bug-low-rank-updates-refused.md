@@ -1,6 +1,8 @@
 # Honest updates of a tiny MLP are occasionally refused
 
-Status: open
+Status: fixed
+
+**Fixed by** the [exact audit](../reputation.md#the-audit), which has no such check. `TestUnusualHonestLabsAreAcceptedAndPaid` replaces the tests below, and the rest of this entry describes the earlier audit.
 
 **Found by** a model-run tester, on real nodes. [The entry on `subtraction`](bug-chance-opposition-refused-as-subtraction.md) describes the runs, and counts the refusals by that check.
 

@@ -1,6 +1,8 @@
 # Labs that share a minority language can be excluded
 
-Status: open
+Status: fixed
+
+**Fixed by** the [exact audit](../reputation.md#the-audit), which has no such check. `TestUnusualHonestLabsAreAcceptedAndPaid` replaces the tests below, and the rest of this entry describes the earlier audit.
 
 **Found by** a model-run tester of training, with the honest matrix.
 

@@ -4,9 +4,10 @@ Status: open
 
 **Found by** a model-run tester of the audit, with the attack matrix.
 
-**Symptom.** Label flips cost up to 0.11 nats, and late sign flips 0.085. Updates scaled by 1.3 are paid, and so are noisy replays at 1 or 2 bits.
+**Symptom.** Label flips, slightly scaled updates, gradient ascent on a model with noisy gradients, mixtures of earlier updates, replays with moderate noise and any attack with a forged signature
+are paid. The [threat model](../../docs/threat-model.md) has their cost.
 
-**Cause.** Each resembles what some honest lab publishes: another language, a converged model, more steps, or coarser rounding.
+**Cause.** Each resembles what some honest lab publishes: another language, more steps, or a steady adapter. [The reputation](../reputation.md#what-is-not-solved) has what to try next.
 
 **Attempts.** [Weights](../weights.md#what-is-not-fixed) has the tighter bounds that were tried, and what they cost honest labs.
 

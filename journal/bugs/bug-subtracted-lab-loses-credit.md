@@ -2,6 +2,8 @@
 
 Status: open
 
+The [exact audit](../reputation.md#the-audit) no longer refuses the subtracted lab, but the attackers are still paid. The case `subtraction` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
+
 **Found by** a model-run tester of the audit's fixes, on real nodes with default settings. 0532797 has the bug too.
 
 **Symptom.** Ten equal labs train a character MLP of 41,000 parameters for 80 rounds. The bytes of lab 0 are permuted, as another language. From round 6, three labs subtract its last update from theirs, as `oppose` does.

@@ -2,6 +2,8 @@
 
 Status: open
 
+The [exact audit](../reputation.md#the-audit) has no check for subtractions, so that of one lab is paid too. The case `subtraction` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
+
 **Found by** a model-run developer, on real nodes, in the runs for [another bug](bug-averaged-subtraction-paid.md), which describes the workload.
 
 **Symptom.** Three of ten labs subtract the mean of four labs' previous updates from their own, at 0.6 times its norm. They were paid for 146 of 150 updates, and the loss was 0.083 and 0.090 nats higher

@@ -113,7 +113,9 @@ class Network(ExitStack):
         self._round += 1
         return RoundResult(
             weights=load(self._model_path.read_bytes()),
-            local_weights={lab: load(Path(update_paths[lab]).read_bytes()) for lab in updates if self.fragment_count > 1},
+            local_weights={
+                lab: load(Path(update_paths[lab]).read_bytes()) for lab in updates if self.fragment_count > 1
+            },
             accepted={lab for lab, outcome in outcomes.items() if outcome["accepted"]},
             paid={lab for lab, outcome in outcomes.items() if outcome["paid"]},
             contributions=[outcome["contribution"] for outcome in outcomes.values() if "contribution" in outcome],

@@ -262,7 +262,12 @@ class Labs:
             }
             return self._stack.train_round(base, steps)
         futures = {
-            index: self._pool.submit(self._labs[index].train_round, (local_weights or {}).get(index, base), count, flips_labels=index in label_flippers)
+            index: self._pool.submit(
+                self._labs[index].train_round,
+                (local_weights or {}).get(index, base),
+                count,
+                flips_labels=index in label_flippers,
+            )
             for index, count in step_counts.items()
         }
         return {index: future.result() for index, future in futures.items()}

@@ -52,8 +52,7 @@ func (a *attacker) replaceStripes(ctx context.Context, task trainer.Task, values
 	return update, nil
 }
 
-// forgeBorderline returns an update that is honest in a share Factor of the stripes, and zero in the others. Every piece can be
-// endorsed, and the nodes whose audit stripes are all zero refuse it: about half at 0.2 on the fixed ring, or at 0.5 with drawn holders.
+// forgeBorderline returns an update that is honest in a share Factor of the stripes, and zero in the others.
 func (a *attacker) forgeBorderline(ctx context.Context, task trainer.Task) ([]float32, error) {
 	zeros := make([]float32, a.Layout.GetParameterCount())
 	return a.replaceStripes(ctx, task, zeros, int(math.Ceil(a.Factor*float64(a.Layout.StripeCount))), a.Layout.StripeCount)

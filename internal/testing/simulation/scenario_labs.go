@@ -72,7 +72,7 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 	})
 }
 
-// chooseQuality assumes that the audit detects every attack on an update's values but scaling, which it accepts. The attack matrix tests that.
+// chooseQuality has every attack on an update's values but scaling refused. Real nodes accept most of them, which is the easier case for the protocol.
 func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	for _, kind := range scenario.LabAdversaryKinds {
 		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept || kind == scenario.AdversaryLate
