@@ -225,3 +225,17 @@ func TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestNeighborThatReconnectsEverySecondIsNoFlooder(t *testing.T) {
+	n := newNetwork(t, 4)
+	node := n.newNode(0)
+	for now := time.Duration(0); now < 10*time.Minute; now += time.Second {
+		node.AddPeer(now, 1)
+		for _, handshake := range []Batch_Handshake{Batch_HANDSHAKE_HELLO, Batch_HANDSHAKE_REPLY} {
+			n.check(node.Receive(now, 1, EncodeBatch(1, &Batch{Handshake: handshake})))
+		}
+		if charges := node.Ready().Charges; len(charges) > 0 {
+			t.Fatalf("the neighbour is charged %v after %v", charges, now)
+		}
+	}
+}

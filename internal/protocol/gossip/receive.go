@@ -46,7 +46,7 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 	r.statistics.BytesReceived += len(message)
 	_, batch, err := DecodeBatch(message)
 	if err == nil {
-		r.chargeInput(creator, len(message)+getFixedCost(batch))
+		r.chargeInput(creator, len(message)+getFixedCost(p, batch))
 		err = r.receiveBatch(p, batch)
 		r.reportExcess(creator)
 	}
@@ -56,10 +56,11 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 	return err
 }
 
-func getFixedCost(batch *Batch) int {
+func getFixedCost(p *peer, batch *Batch) int {
 	cost := messageCost + 8*len(batch.Subscriptions)
 	cost += itemOverheadBytes * (len(batch.Keys) + len(batch.FetchRequests) + len(batch.FetchReplies))
-	if batch.Handshake == Batch_HANDSHAKE_HELLO {
+	// A neighbour that restarts sends one hello per link, and the transport bounds the rate of links.
+	if batch.Handshake == Batch_HANDSHAKE_HELLO && p.joined {
 		cost += helloCost
 	}
 	return cost
