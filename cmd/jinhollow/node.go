@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -62,9 +59,7 @@ func (c *nodeCommand) Run() error {
 		return err
 	}
 	options.Listener, options.SetRosterAddress = peers, peers.bind
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(modelstore.GetGCPercent(options.Genesis))
-	}
+	node.ConfigureRuntime(options.Genesis)
 	running, err := node.Start(options)
 	if err != nil {
 		return err

@@ -12,12 +12,14 @@ const (
 	// Garbage may reach the larger of minGarbageBytes and minGCPercent of the heap.
 	minGarbageBytes = 128 << 20
 	minGCPercent    = 2
+	// maxGCPercent applies to small models, whose heap consists of pointers and is collected often.
+	maxGCPercent = 250
 )
 
 // GetGCPercent returns the GOGC of a node. Go's default would let garbage grow to the size of a fragment, which has no
 // pointers and so adds nothing to the cost of a collection.
 func GetGCPercent(config *genesis.Config) int {
-	return int(min(max(100*minGarbageBytes/getMaxFragmentBytes(config, config.FirstRound), minGCPercent), 100))
+	return int(min(max(100*minGarbageBytes/getMaxFragmentBytes(config, config.FirstRound), minGCPercent), maxGCPercent))
 }
 
 // getMaxFragmentBytes returns the size of the largest checkpoint of a fragment after round.

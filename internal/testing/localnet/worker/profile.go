@@ -4,8 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 )
+
+// heapSampleBytes is the mean number of allocated bytes between two samples of the heap profile.
+const heapSampleBytes = 512 << 10
 
 // startProfile starts a CPU profile in directory. The returned function ends
 // it and adds a heap profile.
@@ -15,6 +19,7 @@ func startProfile(directory string) (stopProfile func(), err error) {
 	if err := errors.Join(cpuError, heapError); err != nil {
 		return nil, err
 	}
+	runtime.MemProfileRate = heapSampleBytes
 	return func() {
 		pprof.StopCPUProfile()
 		_ = errors.Join(pprof.WriteHeapProfile(heapFile), cpuFile.Close(), heapFile.Close())

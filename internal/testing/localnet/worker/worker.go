@@ -79,6 +79,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	runtime.GOMAXPROCS(w.plan.ThreadCount)
+	node.ConfigureRuntime(w.genesis)
 	if err := w.openDisk(); err != nil {
 		return err
 	}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+)
+
+// ConfigureRuntime tunes the garbage collector of a process that runs one node of config, unless GOGC is set. It also turns
+// off the heap profiler, which otherwise samples every process that links package pprof.
+func ConfigureRuntime(config *genesis.Config) {
+	runtime.MemProfileRate = 0
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(modelstore.GetGCPercent(config))
+	}
+}
