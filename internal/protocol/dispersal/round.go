@@ -301,7 +301,9 @@ func (r *Round) scheduleStep(now time.Duration) {
 		interval = r.timing.BatchDelay
 	}
 	// Each step sends a message to most neighbours.
-	interval += r.timing.ProcessingDelay / stepsPerProcessingDelay
+	if r.isFull() {
+		interval += max(r.timing.ProcessingDelay/stepsPerProcessingDelay, r.timing.OverloadTick(r.Consensus.GetLag()))
+	}
 	r.nextStep.Arm(max(now, r.lastStep+interval))
 	r.nextPoll.Arm(now + r.timing.TransferPoll())
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// A full node's key travels down that node's tree. The other neighbours get an announcement at once, and request the
+// A full node's key travels down that node's tree. The other neighbours get an announcement, at once unless the node is overloaded, and request the
 // key if it is still missing after the repair timeout. A light lab's key enters the network at full nodes that the
 // others do not know, so no tree fits it, and it is flooded.
 
@@ -21,6 +21,8 @@ type keyLink struct {
 	knownKeys, requestedKeys lattice.Set[int]
 	// The first offeredKeyCount keys are sent, announced or known to it.
 	offeredKeyCount int
+	// unsentKeyAnnouncements is the next Batch.KeyAnnouncements.
+	unsentKeyAnnouncements []byte
 	// missingKeys holds its announcements of keys that this node lacked, oldest first.
 	missingKeys []announcedKey
 }
@@ -89,9 +91,8 @@ func (r *Round) writeKeys(out *outbox) {
 		case !isFull || p.subscriptions.Has(creator):
 			writeKey(out, key)
 		default:
-			batch := out.reserve(keyAnnouncementBytes)
 			entry := uint32(key.Participant)<<16 | uint32(computeChecksum(&key.PayloadHash, p.ownSalt))
-			batch.KeyAnnouncements = binary.BigEndian.AppendUint32(batch.KeyAnnouncements, entry)
+			p.unsentKeyAnnouncements = binary.BigEndian.AppendUint32(p.unsentKeyAnnouncements, entry)
 		}
 	}
 	for index := range p.requestedKeys.All() {

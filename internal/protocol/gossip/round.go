@@ -238,8 +238,9 @@ func (r *Round) flush() {
 	}
 	for index, p := range r.peers {
 		r.reportLongChain(p)
-		if r.flushPeer(p, r.announceDue && (index+r.announceCount)%turnCount == 0); r.announceDue && !p.unannounced.IsEmpty() && p.joined {
-			r.announceTimer.Arm(r.now + r.timing.AnnounceInterval())
+		r.flushPeer(p, r.announceDue && (index+r.announceCount)%turnCount == 0)
+		if r.announceDue && !p.unannounced.IsEmpty() && p.joined || len(p.unsentKeyAnnouncements) > 0 {
+			r.scheduleAnnouncements()
 		}
 	}
 	r.flushDue, r.announceDue = false, false
@@ -330,7 +331,16 @@ func (r *Round) extendStream(stream, size int) {
 			p.unannounced.Add(stream)
 		}
 	}
-	r.announceTimer.Arm(r.now + r.timing.AnnounceInterval())
+	r.scheduleAnnouncements()
+}
+
+// scheduleAnnouncements lengthens their interval with the repair timeout of an overloaded node, except near the deadline.
+func (r *Round) scheduleAnnouncements() {
+	interval := r.timing.AnnounceInterval()
+	if !r.isNearDeadline() {
+		interval += r.timing.OverloadDelay(r.core.Load.GetLag(r.now)) / 2
+	}
+	r.announceTimer.Arm(r.now + interval)
 }
 
 func (r *Round) countItem(size int) {

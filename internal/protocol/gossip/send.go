@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
@@ -74,7 +75,7 @@ func (r *Round) flushPeer(p *peer, announce bool) {
 		r.writeKeys(&out)
 		r.writeItems(&out)
 		r.writeFetches(&out)
-		if announce || out.batch != nil {
+		if announce || out.batch != nil || len(p.unsentKeyAnnouncements) > 0 && !timing.IsOverloaded(r.core.Load.GetLag(r.now)) {
 			r.writeAnnouncements(&out)
 		}
 	}
@@ -205,6 +206,9 @@ func (r *Round) writeAnnouncements(out *outbox) {
 		}
 	}
 	clear(p.unannounced)
+	if keys := machine.Take(&p.unsentKeyAnnouncements); len(keys) > 0 {
+		out.reserve(len(keys)).KeyAnnouncements = keys
+	}
 	if len(heights.pairs) > 0 {
 		batch := out.reserve(len(heights.pairs))
 		batch.Announcements, batch.Checksums = heights.pairs, heights.checksums
