@@ -106,8 +106,10 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 	layout := newLayout(ring, exempt, key)
 	layout.isDrawn, layout.capacities = true, listCapacities(config, cmp.Or(reference.Config, config))
 	layout.faultyLoad = float64(layout.countFaultyStripes()) / minCapacity
-	for _, participant := range config.FullNodes {
-		layout.auditStripes = append(layout.auditStripes, StripeSet(0).With(config.GetAuditStripe(participant)%key.stripeCount))
+	for creator, participant := range config.FullNodes {
+		// An exempt creator holds no stripe, and needs one for its approvals.
+		stripes := cmp.Or(layout.primaryStripes[creator], StripeSet(0).With(config.GetAuditStripe(participant)%key.stripeCount))
+		layout.auditStripes = append(layout.auditStripes, stripes)
 	}
 	return layout
 }

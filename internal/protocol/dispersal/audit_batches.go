@@ -81,7 +81,7 @@ func (a *auditBatches) isFetchable(participant genesis.Participant) bool {
 // flushVerdictsIfComplete ends the batch of verdicts whenever the pieces for which the node is needed are audited for every awaited update.
 // See journal/fetch-rule.md.
 func (a *auditBatches) flushVerdictsIfComplete() {
-	if !a.hasUnflushedAudits || a.phase == auditCollecting && !a.holders.isAuditStripeDeferred {
+	if !a.hasUnflushedAudits || a.phase == auditCollecting {
 		return
 	}
 	if _, isDelayed := a.countUnaudited(a.holders.activeChunks, a.delaysVerdicts); !isDelayed {

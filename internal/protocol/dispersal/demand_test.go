@@ -134,39 +134,6 @@ func TestHolderThatStopsLagsAlthoughItHasMostUpdates(t *testing.T) {
 	}
 }
 
-func TestBusiestHolderFetchesItsAuditStripeLastAndAfterItsCut(t *testing.T) {
-	f := newFixture(t, true, 1000, drawRing)
-	peer, lab := f.getPeerAt(testedPosition-1), lightLab
-	f.connect(peer)
-	f.holders.auditChunks = 1 << 3
-	if !f.holders.isAuditStripeDeferred {
-		t.Fatal("the node fetches its audit stripe before it knows which holders lag")
-	}
-	f.holders.hasJudgedHolders = true
-	if f.holders.planActiveStripes(); f.holders.isAuditStripeDeferred {
-		t.Fatal("the node defers its audit stripe although all nodes hold equally many")
-	}
-	// Without some set of holders, the node is among the few that take over most stripes.
-	for set := 0; !f.holders.isAuditStripeDeferred; set++ {
-		if set == 1<<fullNodeCount {
-			t.Fatal("no lagging holders make the node defer its audit stripe")
-		}
-		for creator := range genesis.Creator(len(f.holders.isLagging)) {
-			f.holders.isLagging[creator] = set>>creator&1 != 0 && creator != f.creator
-		}
-		f.holders.planActiveStripes()
-	}
-	if _, chunks := f.downloads.selectBest(lab, f.holders.auditChunks|f.holders.activeChunks); chunks != f.holders.activeChunks {
-		t.Errorf("the node first requests chunks %#x, expected %#x", chunks, f.holders.activeChunks)
-	}
-	f.closeRound(lab)
-	f.SetDemand(f.now, buildTable(getPayloadID(lab)), 0, newFakeAttestations())
-	f.announce(peer, allChunks, lab)
-	if f.advance(time.Second, peer); f.entries[lab].audited != f.holders.auditChunks {
-		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.holders.auditChunks)
-	}
-}
-
 func TestHolderThatRefusesAnUpdateIsReplacedAtOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)

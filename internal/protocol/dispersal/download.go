@@ -18,14 +18,13 @@ const (
 	backlogDivisor = 3
 )
 
-// priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for the active
+// priority orders chunks; the lowest goes first. After the first, each group of updates has one priority for the active
 // stripes, which are fetched update by update, and then one for each other stripe, in the order of the node's rank.
 // The first copies of a group precede the previous group.
 type priority int
 
 const (
 	priorityFirstCopy priority = iota
-	priorityAuditStripe
 	priorityFirstGroup
 
 	prioritiesPerGroup          = 1 + update.MaxChunkCount
@@ -169,7 +168,7 @@ func (d *downloads) fillWindow(now time.Duration, s *source, limit priority) (is
 	rotation := int(d.creator*7) % d.Geometry.ChunkCount
 	d.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
 		if offered > limit {
-			return limit == priorityAuditStripe || d.groupPriorities[participant] <= limit
+			return d.groupPriorities[participant] <= limit
 		}
 		for rotated := range update.ChunkSet(bits.RotateLeft64(uint64(chunks), -rotation)).All() {
 			states, start := d.getSegmentStates(participant, (rotated+rotation)%update.MaxChunkCount)

@@ -208,20 +208,6 @@ func TestSlowSourceDelaysNoLaterPriority(t *testing.T) {
 	f.requireStored(labs[0], 0xff80)
 }
 
-func TestAuditStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
-	f := newFixture(t, true, 1000, drawRing)
-	peer := f.getPeerAt(testedPosition - 1)
-	f.connect(peer)
-	f.holders.auditChunks, f.holders.hasJudgedHolders = 1<<3, true
-	f.holders.planActiveStripes()
-	labs := f.listLightLabs(2)
-	f.addHeaders(labs...)
-	f.announce(peer, allChunks, labs...)
-	if f.advance(100 * millisecond); !slices.Equal(f.requests[peer][:2], []segmentKey{{labs[0], 3}, {labs[1], 3}}) {
-		t.Errorf("the requests are %v, expected stripe 3 first", f.requests[peer])
-	}
-}
-
 func TestSourceThatDiesMidPayloadIsReplaced(t *testing.T) {
 	for _, failure := range []string{"freezes", "disconnects", "rejects"} {
 		f, failing := newHolder(t)

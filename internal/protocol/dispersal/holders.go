@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -44,11 +43,6 @@ type holders struct {
 	activeByCreator []availability.StripeSet
 	// chunksByRank holds the chunks of each stripe, in the order of the node's rank.
 	chunksByRank []update.ChunkSet
-	// isAuditStripeDeferred says that a majority, which suffices for the approvals, has fewer stripes to fetch than this node.
-	isAuditStripeDeferred bool
-	// hasJudgedHolders says that every holder has reported progress, or the reference is high enough to show a silent one.
-	// Until then no node knows its load, and all defer the audit stripe.
-	hasJudgedHolders bool
 	// hasActivePieces says that the active pieces of all awaited updates have been audited at some time.
 	hasActivePieces bool
 	// isAuditBlocked says that the final judgement waits only for updates of which the node can fetch nothing.
@@ -94,7 +88,6 @@ func (h *holders) initializeHolders() {
 		endorsedCounts: make([]endorsedCount, nodeCount), holderTimeout: h.timing.HolderTimeout(),
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
-	h.hasJudgedHolders = !h.isTransferLong
 	if h.estimateTransferTime((h.Layout.GetFaultyLoad()-h.Layout.GetPrimaryLoad())/reliableLinkShare) > h.timing.MaxSubstitutionTime() {
 		h.spareChunks = h.getChunks(h.Layout.GetActiveStripes(h.creator, h.Layout.GetFaultyDepth())) &^ h.primaryChunks &^ h.auditChunks
 	}
@@ -246,37 +239,15 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(lattice.Slot(creator)))
 		hasChanged = hasChanged || h.isLagging[creator] != wasLagging
 	}
-	if !h.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step || h.hasEveryHolderNoted()) {
-		h.hasJudgedHolders, hasChanged = true, true
-	}
 	if hasChanged {
 		h.planActiveStripes()
 	}
-}
-
-func (h *holders) hasEveryHolderNoted() bool {
-	for creator, progress := range h.noted {
-		if progress == 0 && h.Layout.IsPrimaryHolder(genesis.Creator(creator)) {
-			return false
-		}
-	}
-	return true
 }
 
 func (h *holders) planActiveStripes() {
 	active, depth := h.Layout.FindHolders(func(_ int, creator genesis.Creator) bool { return h.isLagging[creator] })
 	h.activeByCreator, h.activeChunks, h.activeDepth = active, h.primaryChunks|h.getChunks(active[h.creator]), depth
 	h.linkToHolders(active[h.creator])
-	getLoad := func(creator genesis.Creator) float64 {
-		return h.Layout.GetLoad(creator, active[creator]|h.Layout.GetAuditStripes(creator))
-	}
-	lessBusyCount := 0
-	for creator, isLagging := range h.isLagging {
-		if !isLagging && getLoad(genesis.Creator(creator)) < getLoad(h.creator) {
-			lessBusyCount++
-		}
-	}
-	h.isAuditStripeDeferred = h.Layout.IsDrawn() && (!h.hasJudgedHolders || lessBusyCount >= voting.GetApprovalThreshold(len(active)))
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond

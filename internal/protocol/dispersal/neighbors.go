@@ -39,7 +39,7 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 	for stripe := range layout.GetStripeCount() {
 		neighbors = appendHolders(neighbors, config, self, layout.GetOrder(stripe)[:layout.GetReplicationFactor()], holderCount)
 	}
-	if creator, isFull := config.CreatorIndex(self); isFull && layout.IsDrawn() {
+	if creator, isFull := config.CreatorIndex(self); isFull && layout.IsDrawn() && !layout.IsPrimaryHolder(creator) {
 		for stripe := range layout.GetAuditStripes(creator).All() {
 			neighbors = appendHolders(neighbors, config, self, layout.GetOrder(stripe)[:layout.GetReplicationFactor()], sourceCount)
 		}
