@@ -23,7 +23,9 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 	approvals := make([]lattice.Counter, len(candidates))
 	for _, event := range frontier {
 		if approved := event.GetApproved(); approved != nil && candidates.IsSubset(approved) {
-			threshold--
+			if threshold--; threshold <= 0 {
+				break
+			}
 		} else {
 			for index, word := range approved {
 				approvals[index].Add(word & candidates[index])
@@ -105,6 +107,10 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 	if c.endorserCounts[stripe] < c.layout.GetThreshold(c.layout.GetMinDepth()) || remaining.IsEmpty() {
 		return remaining
 	}
+	if c.areCompleteHoldersEnough(stripe) {
+		clear(remaining)
+		return remaining
+	}
 	c.misses.Reset()
 	// The holders that do not endorse are counted, because they are few.
 	endorserCount, bestSlack := 0, -1
@@ -124,4 +130,21 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 		}
 	}
 	return remaining
+}
+
+// areCompleteHoldersEnough reports whether the holders that endorse every candidate are enough for stripe. That needs no count by slot.
+func (c *EndorsementCounter) areCompleteHoldersEnough(stripe int) bool {
+	completeCount, remainingCount := 0, c.endorserCounts[stripe]
+	for rank, creator := range c.layout.GetOrder(stripe) {
+		if holder := &c.holders[creator]; holder.endorsed.Contains(stripe) {
+			if remainingCount--; holder.complete.Contains(stripe) {
+				completeCount++
+			}
+		}
+		// Greater depths need no fewer.
+		if threshold := c.layout.GetThreshold(rank + 1); completeCount >= threshold || completeCount+remainingCount < threshold && rank >= c.layout.GetMinDepth() {
+			return completeCount >= threshold
+		}
+	}
+	return false
 }
