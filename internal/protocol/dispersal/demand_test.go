@@ -142,3 +142,17 @@ func TestHolderThatRefusesAnUpdateIsReplacedAtOnce(t *testing.T) {
 	f.advance(600*millisecond, peer)
 	f.requireStored(lightLab, primaryChunks|1<<9)
 }
+
+func TestLostHolderLagsUntilItReportsProgress(t *testing.T) {
+	f, _ := newHolder(t)
+	lost := f.Layout.GetCreatorAt(9)
+	f.dag.lostCreators, f.dag.pieceCounts[lost] = []genesis.Creator{lost}, 0
+	f.addHeaders(lightLab)
+	if f.advance(3 * time.Second); !f.holders.activeChunks.Contains(9) {
+		t.Fatalf("the node holds %#x, expected also the stripe of the lost holder", f.holders.activeChunks)
+	}
+	f.AddProgressNote(f.now, f.Config.FullNodes[lost], []byte{0, 1})
+	if f.advance(time.Second); f.holders.activeChunks != primaryChunks {
+		t.Errorf("the node holds %#x after the holder's note, expected %#x", f.holders.activeChunks, primaryChunks)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 // findFaultyHolders returns the creators that lag whatever they have endorsed: flooders, and those that have cut early. No correct
 // node cuts while most updates are unresolved, unless its grace period is over, so an early cutter will not attest the decided table in time.
+// A creator that gossip has lost lags until it reports any progress, so its substitutes start with the first publish.
 func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 	if h.earlyCutters == nil {
 		h.earlyCutters = lattice.NewBits(h.Layout.GetNodeCount())
@@ -21,7 +22,8 @@ func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 		if isEarly && h.Consensus.HasCut(genesis.Creator(creator)) {
 			h.earlyCutters.Add(lattice.Slot(creator))
 		}
-		if h.earlyCutters.Has(lattice.Slot(creator)) || h.isFlooder(id) {
+		isAbsent := h.noted[creator] == 0 && h.Consensus.CountEndorsedPieces(genesis.Creator(creator)) == 0 && h.Consensus.IsLost(genesis.Creator(creator))
+		if h.earlyCutters.Has(lattice.Slot(creator)) || h.isFlooder(id) || isAbsent {
 			faulty.Add(lattice.Slot(creator))
 		}
 	}

@@ -37,6 +37,7 @@ type Consensus interface {
 	GetEnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator genesis.Creator) int
 	HasCut(creator genesis.Creator) bool
+	IsLost(creator genesis.Creator) bool
 	GetLag() time.Duration
 	GetGraceEnd() (at time.Duration, isClosed bool)
 	GetClosingProof() []byte

@@ -29,6 +29,7 @@ type Protocol interface {
 	PublishNote(kind NoteKind, body []byte) error
 	AddKey(now time.Duration, participant genesis.Participant, reveal []byte)
 	IsStalled(now time.Duration) bool
+	IsLost(creator genesis.Creator) bool
 	GetStatistics() Statistics
 }
 

@@ -113,6 +113,19 @@ func (r *Round) updateDelays(p *peer) {
 	}
 }
 
+// IsLost reports whether over two thirds of creator's base neighbours claim that their link to it is down. Faulty nodes can
+// rarely cause that, and it may be stale for the rest of the round in which creator returns.
+func (r *Round) IsLost(creator genesis.Creator) bool {
+	neighbors, downCount := r.topology.GetNeighbors(creator), 0
+	for index, neighbor := range neighbors {
+		// The creator's own claims, which are part of linkDelays, must not count.
+		if r.topology.linkDelays[creator][index] == linkDown && r.topology.getClaim(neighbor, creator) == linkDown {
+			downCount++
+		}
+	}
+	return 3*downCount > 2*len(neighbors)
+}
+
 // getClaim returns what creator claims of its link to neighbor, or 0 without its link note.
 func (t *Topology) getClaim(creator, neighbor genesis.Creator) byte {
 	if t.claims[creator] == nil {

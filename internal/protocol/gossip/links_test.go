@@ -46,6 +46,21 @@ func TestTreesMinimizeDelayDespiteFalseClaims(t *testing.T) {
 	}
 }
 
+func TestCreatorIsLostOnlyByTheClaimsOfOverTwoThirdsOfItsNeighbors(t *testing.T) {
+	n := newNetwork(t, 31)
+	observer := n.nodes[1].Round
+	claimAllLinksDown := func(creator genesis.Creator) {
+		observer.applyLinkNote(creator, slices.Repeat([]byte{linkDown}, len(n.topology.GetNeighbors(creator))))
+	}
+	claimAllLinksDown(0)
+	neighbors := n.topology.GetNeighbors(0)
+	for index, neighbor := range neighbors {
+		if claimAllLinksDown(neighbor); observer.IsLost(0) != (3*(index+1) > 2*len(neighbors)) {
+			t.Errorf("IsLost is %v after the claims of %d of %d neighbours", observer.IsLost(0), index+1, len(neighbors))
+		}
+	}
+}
+
 // BenchmarkThreeSites reports finality on the simulated clock, on which computation is free.
 func BenchmarkThreeSites(b *testing.B) {
 	for _, count := range []int{150, 600, 1000} {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
@@ -19,6 +20,9 @@ func (v transferView) GetClosingProof() []byte {
 	}
 	return v.round.closingProof
 }
+
+// IsLost is gossip.Round.IsLost.
+func (v transferView) IsLost(creator genesis.Creator) bool { return v.round.gossip.IsLost(creator) }
 
 // announceClosing contributes to the closing proof, once the node's DAG has a quorum of deadline events.
 func (r *Replica) announceClosing() {
