@@ -1,8 +1,6 @@
 package voting
 
 import (
-	"slices"
-
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
@@ -39,8 +37,14 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 		return acceptable
 	}
 	counter.Load(frontier, acceptable.Clone())
-	for stripe := range counter.layout.GetStripeCount() {
-		acceptable.RemoveAll(counter.FindUnendorsed(stripe, acceptable))
+	// A cut that sees another one has only the candidates which that has rejected, mostly for the same stripe.
+	stripeCount, firstStripe := counter.layout.GetStripeCount(), counter.lastFailedStripe
+	for offset := 0; offset < stripeCount && !acceptable.IsEmpty(); offset++ {
+		stripe := (firstStripe + offset) % stripeCount
+		if unendorsed := counter.FindUnendorsed(stripe, acceptable); !unendorsed.IsEmpty() {
+			acceptable.RemoveAll(unendorsed)
+			counter.lastFailedStripe = stripe
+		}
 	}
 	return acceptable
 }
@@ -52,8 +56,9 @@ type EndorsementCounter struct {
 	candidates lattice.Bits
 	holders    []holder // by creator
 	// endorserCounts holds, by stripe, the number of creators that endorse any participant.
-	endorserCounts [genesis.MaxStripes]int
-	misses         *lattice.Tally
+	endorserCounts   [genesis.MaxStripes]int
+	misses           *lattice.Tally
+	lastFailedStripe int
 }
 
 // holder has the stripes for which a creator endorses any participant, and those for which it endorses every candidate.
@@ -65,18 +70,24 @@ type holder struct {
 
 // NewEndorsementCounter returns a counter that needs Load.
 func NewEndorsementCounter(layout *availability.Layout, space *lattice.Space) *EndorsementCounter {
-	return &EndorsementCounter{layout: layout, holders: make([]holder, layout.GetNodeCount()), misses: lattice.NewTally(len(space.NewBits()))}
+	count := layout.GetNodeCount()
+	return &EndorsementCounter{layout: layout, frontier: make(dag.Frontier, count), holders: make([]holder, count), misses: lattice.NewTally(len(space.NewBits()))}
 }
 
 // Load prepares c for frontier and subsets of candidates, which must not change afterwards.
 // Successive frontiers mostly see the same verdicts, so it keeps the holders that are unchanged.
 func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits) {
-	if !slices.Equal(candidates, c.candidates) {
+	if c.candidates == nil || !candidates.IsSubset(c.candidates) {
 		clear(c.holders)
+		clear(c.frontier)
 		clear(c.endorserCounts[:])
+		c.candidates = candidates
 	}
-	c.frontier, c.candidates = frontier, candidates
 	for creator, event := range frontier {
+		if event == c.frontier[creator] {
+			continue
+		}
+		c.frontier[creator] = event
 		endorsements, previous := event.GetEndorsements(), c.holders[creator]
 		current := holder{}
 		if len(endorsements) > 0 {
@@ -87,7 +98,7 @@ func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits
 		}
 		for _, endorsement := range endorsements {
 			current.endorsed |= endorsement.Stripes
-			if candidates.IsSubset(endorsement.Participants) {
+			if c.candidates.IsSubset(endorsement.Participants) {
 				current.complete |= endorsement.Stripes
 			}
 		}
