@@ -58,8 +58,8 @@ func TestRingIsDrawnOnlyWhereItIsSafeAndSavesBytes(t *testing.T) {
 			t.Errorf("%+v: the seed must change a drawn ring and no other", test)
 		}
 		for creator := range genesis.Creator(test.nodeCount) {
-			if auditStripes := layout.GetAuditStripes(creator); auditStripes == 0 || auditStripes != other.GetAuditStripes(creator) {
-				t.Fatalf("%+v: the audit stripes of creator %d are %#x and %#x", test, creator, auditStripes, other.GetAuditStripes(creator))
+			if auditStripes := layout.GetAuditStripes(creator); auditStripes == 0 || auditStripes != layout.GetPrimaryStripes(creator) {
+				t.Fatalf("%+v: the audit stripes of creator %d are %#x, expected its primary ones", test, creator, auditStripes)
 			}
 		}
 	}

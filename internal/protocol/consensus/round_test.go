@@ -85,47 +85,24 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace+time.Second).Table, "aaaaaar")
 }
 
-func TestFlushOrFirstApprovalSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
+func TestFlushOrTheEndOfTheGracePeriodSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.judge = func(*testNode, certificate.Header) {}
 	c.publish(4)
 	c.runUntil(time.Second)
 	for _, node := range c.nodes[:2] {
+		if graceEnd, _ := node.GetGraceEnd(); node.self == 1 {
+			c.runUntil(graceEnd - node.timing.Feedback() - 2*testStep)
+		}
 		node.Endorse(c.Now(), c.newHeader(1, ""), node.layout.GetStripes())
 		if c.step(); node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Fatal("the batch is sent before its time")
 		}
 		if node.self == 0 {
 			node.FlushVerdicts(c.Now())
-		} else {
-			node.Approve(c.Now(), c.newHeader(1, ""))
 		}
-		if c.step(); !node.getOwnTip().GetEndorsed(0).Has(1) {
+		if c.runUntil(c.Now() + 2*testStep); !node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Errorf("node %d has not sent its batch", node.self)
-		}
-	}
-}
-
-func TestAuditStripeOfADrawnRingIsNoProgress(t *testing.T) {
-	drawRing := func(options *Options) {
-		options.Round = 2
-		options.Layout = availability.NewRoundLayout(options.RoundContext)
-	}
-	c := newCluster(t, 31, 31, drawRing, func(file *genesis.File) {
-		file.Settings.Stripes, file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 32, 1, 0
-	})
-	layout := c.nodes[0].layout
-	if !layout.IsDrawn() {
-		t.Fatal("the ring is not drawn")
-	}
-	c.judge = func(node *testNode, header certificate.Header) {
-		node.accept(c.Now(), header, layout.GetPrimaryStripes(node.self)|layout.GetAuditStripes(node.self))
-	}
-	c.publish(31)
-	c.runUntil(time.Second)
-	for creator := range genesis.Creator(len(c.nodes)) {
-		if count, expected := c.nodes[0].CountEndorsedPieces(creator), 31*layout.GetPrimaryStripes(creator).Count(); count != expected {
-			t.Errorf("creator %d has %d pieces, expected %d", creator, count, expected)
 		}
 	}
 }

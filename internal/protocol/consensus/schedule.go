@@ -239,7 +239,6 @@ func (r *Round) updateSchedule() {
 		r.extendGraceOnOverload()
 	}
 	r.checkTimers(0)
-	r.signDeferredRefusals()
 	if !r.schedule.hasCut && r.isCutDue() && (!r.follower.refreshFollowed() || r.isCutDue()) {
 		r.schedule.markCut()
 	}

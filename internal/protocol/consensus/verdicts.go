@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +25,6 @@ type ownVerdicts struct {
 	approved, refused lattice.Bits
 	// reasons holds the unsent refusals, by participant.
 	reasons [][]byte
-	// deferredReasons holds the arguments of DeferRefusal that are neither signed nor withdrawn.
-	deferredReasons map[genesis.Participant][]byte
 
 	// unsent holds the participants with a verdict that is in no own event.
 	unsent lattice.Bits
@@ -43,7 +40,6 @@ func newOwnVerdicts(state *roundState, schedule *schedule, tally *verdictTally) 
 		roundState: state, schedule: schedule, tally: tally,
 		endorsed: newStripeBits(state.graph), approved: space.NewBits(), refused: space.NewBits(), unsent: space.NewBits(),
 		reasons: make([][]byte, len(state.config.Members)), primaryStripes: state.layout.GetActiveStripes(state.self, state.layout.GetMinDepth()),
-		deferredReasons: map[genesis.Participant][]byte{},
 	}
 }
 
@@ -54,7 +50,6 @@ func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes av
 		return
 	}
 	own, slot := r.verdicts, lattice.Slot(header.Participant)
-	delete(own.deferredReasons, header.Participant)
 	for stripe := range (stripes & r.layout.GetStripes()).All() {
 		own.endorsed[stripe].Add(slot)
 		if !r.getOwnTip().GetEndorsed(stripe).Has(slot) {
@@ -70,10 +65,6 @@ func (r *Round) Approve(now time.Duration, header certificate.Header) {
 		return
 	}
 	slot := lattice.Slot(header.Participant)
-	// The audit gives nearly all approvals together, and every update waits for them.
-	if r.verdicts.approved.IsEmpty() {
-		r.FlushVerdicts(now)
-	}
 	if r.verdicts.approved.Add(slot); !r.getOwnTip().GetApproved().Has(slot) {
 		r.verdicts.unsent.Add(slot)
 	}
@@ -92,26 +83,6 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 		own.reasons[slot] = append([]byte{}, reason...)
 		own.unsent.Add(slot)
 	}
-}
-
-// DeferRefusal calls Refuse one Feedback before the end of the grace period, unless Endorse is called for header first.
-// An earlier refusal could end the round while the audit still lacks data (journal/bugs/bug-late-reference-stripe-refuses-update.md).
-func (r *Round) DeferRefusal(now time.Duration, header certificate.Header, reason []byte) {
-	if r.beginVerdict(now, header) {
-		r.verdicts.deferredReasons[header.Participant] = slices.Clone(reason)
-	}
-}
-
-func (r *Round) signDeferredRefusals() {
-	graceEnd, isClosed := r.GetGraceEnd()
-	if len(r.verdicts.deferredReasons) == 0 || !isClosed || !r.checkOrArmTimer(graceEnd-r.timing.Feedback()) {
-		return
-	}
-	for _, participant := range slices.Sorted(maps.Keys(r.verdicts.deferredReasons)) {
-		r.Refuse(r.now, r.graph.GetHeaders(participant)[0], r.verdicts.deferredReasons[participant])
-	}
-	clear(r.verdicts.deferredReasons)
-	r.FlushVerdicts(r.now)
 }
 
 // FlushVerdicts ends the open batch of verdicts.
@@ -142,7 +113,8 @@ func (own *ownVerdicts) getSendable(headers ...certificate.Header) lattice.Bits 
 	return seen
 }
 
-// areVerdictsDue sends a batch once it is complete or VerdictBatch old. Verdicts on resolved updates start no batch (journal/control-plane-cost.md).
+// areVerdictsDue sends a batch once it is complete or VerdictBatch old, or the grace period is about to end.
+// Verdicts on resolved updates start no batch (journal/control-plane-cost.md).
 func (r *Round) areVerdictsDue() bool {
 	own := r.verdicts
 	if own.unsent.IsEmpty() || r.verdicts.getSendable().IsSubset(r.GetResolved()) {
@@ -154,13 +126,15 @@ func (r *Round) areVerdictsDue() bool {
 	if own.lastBatch.IsSet() && !r.checkOrArmTimerAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}
-	if !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.verdicts.isBatchComplete() {
+	end, isClosed := r.GetGraceEnd()
+	isLast := isClosed && r.checkOrArmTimer(end-r.timing.Feedback())
+	if !isLast && !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.verdicts.isBatchComplete() {
 		return false
 	}
 	// The remaining events are spread until the end of the grace period, so that the last endorsements still have one.
 	// In a round that closes early, the transfer can take all the time until then.
 	horizon := r.timing.Grace()
-	if end, isSet := r.GetGraceEnd(); isSet {
+	if isClosed {
 		horizon = end - r.now
 	}
 	budget := min(r.countRemainingEvents(), dag.MaxEndorsingEvents-r.getOwnTip().GetEndorsingEventCount())

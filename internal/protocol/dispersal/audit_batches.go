@@ -8,23 +8,13 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// auditPhase is the last of Jobs.FlushAudit and Jobs.FinishAudit that has been set.
-type auditPhase uint8
-
-const (
-	auditCollecting auditPhase = iota
-	auditFlushed
-	auditFinished
-)
-
-// auditBatches tells the audit when to give its verdicts, and consensus how long it takes.
+// auditBatches tells consensus when to end a batch of verdicts, and how long the audit takes.
 type auditBatches struct {
 	*roundState
 	holders    *holders
 	downloads  *downloads
 	deliveries *deliveryMonitor
 
-	phase auditPhase
 	// hasUnflushedAudits says that a piece was audited since the last Jobs.FlushVerdicts.
 	hasUnflushedAudits bool
 	// latency is the longest time for which an update has had a submitted piece that was unaudited.
@@ -34,26 +24,14 @@ type auditBatches struct {
 // advanceAudit runs in each step, after the pieces are submitted. A step follows each HandleAudit and each poll.
 func (a *auditBatches) advanceAudit(now time.Duration) {
 	a.reportAuditLoad(now)
-	graceEnd, isClosed := a.Consensus.GetGraceEnd()
-	if !isClosed {
+	if _, isClosed := a.Consensus.GetGraceEnd(); !isClosed {
 		return
 	}
-	// This order leaves the audit one step for its approvals, which then share the event.
 	a.flushVerdictsIfComplete()
-	isLate := now >= graceEnd-a.timing.ApprovalLead()
-	if a.phase == auditCollecting {
-		if count, isDelayed := a.countUnaudited(a.holders.auditChunks, a.delaysVerdicts); isLate || !isDelayed && a.isMinority(count) {
-			a.phase, a.ready.FlushAudit = auditFlushed, true
-		}
-	}
-	// A refusal that compares updates is final, so it waits for all that may still come. See journal/bugs/bug-early-approvals-change-verdicts.md.
-	if a.phase == auditFlushed {
-		if _, isDelayed := a.countUnaudited(a.holders.auditChunks, a.deliveries.isAwaited); isLate || !isDelayed {
-			a.phase, a.ready.FinishAudit = auditFinished, true
-		}
-	}
-	count, isFetching := a.countUnaudited(a.holders.activeChunks|a.holders.auditChunks, a.isFetchable)
-	a.holders.isAuditBlocked = a.phase != auditFinished && !isFetching && count > 0 && a.isMinority(count)
+	chunks := a.holders.activeChunks | a.holders.auditChunks
+	count, isFetching := a.countUnaudited(chunks, a.isFetchable)
+	_, isAwaiting := a.countUnaudited(chunks, a.deliveries.isAwaited)
+	a.holders.isAuditBlocked = isAwaiting && !isFetching && a.isMinority(count)
 }
 
 // countUnaudited returns the number of unresolved updates of which some of chunks are unaudited, and whether one of them matches.
@@ -81,10 +59,10 @@ func (a *auditBatches) isFetchable(participant genesis.Participant) bool {
 // flushVerdictsIfComplete ends the batch of verdicts whenever the pieces for which the node is needed are audited for every awaited update.
 // See journal/fetch-rule.md.
 func (a *auditBatches) flushVerdictsIfComplete() {
-	if !a.hasUnflushedAudits || a.phase == auditCollecting {
+	if !a.hasUnflushedAudits {
 		return
 	}
-	if _, isDelayed := a.countUnaudited(a.holders.activeChunks, a.delaysVerdicts); !isDelayed {
+	if count, isDelayed := a.countUnaudited(a.holders.activeChunks, a.delaysVerdicts); !isDelayed && a.isMinority(count) {
 		a.holders.hasActivePieces, a.hasUnflushedAudits, a.ready.FlushVerdicts = true, false, true
 	}
 }

@@ -91,7 +91,6 @@ type fixture struct {
 	abandoned                    []genesis.Participant
 	reveals                      []Key
 	complete                     availability.StripeSet
-	isFlushed, isFinished        bool
 	noteCount, verdictFlushCount int
 }
 
@@ -185,8 +184,7 @@ func (f *fixture) collectOutput() {
 	if ready.ProgressNote != nil {
 		f.noteCount++
 	}
-	f.reveals, f.isFlushed = append(f.reveals, ready.Reveals...), f.isFlushed || ready.FlushAudit
-	f.isFinished = f.isFinished || ready.FinishAudit
+	f.reveals = append(f.reveals, ready.Reveals...)
 }
 
 // advance lets duration pass, during which servers answer every request at once.

@@ -45,7 +45,7 @@ type holders struct {
 	chunksByRank []update.ChunkSet
 	// hasActivePieces says that the active pieces of all awaited updates have been audited at some time.
 	hasActivePieces bool
-	// isAuditBlocked says that the final judgement waits only for updates of which the node can fetch nothing.
+	// isAuditBlocked says that the node lacks pieces only of a few awaited updates, of which it can fetch nothing.
 	isAuditBlocked bool
 	// activeDepth is the largest depth that any stripe needs without the lagging creators.
 	activeDepth int
@@ -62,8 +62,6 @@ type holders struct {
 	auditChunks   update.ChunkSet
 	// relayed chunks are first copies that the lab could give to no holder.
 	relayed []update.ChunkSet
-	// referenceChunks are those of AddReferenceStripes.
-	referenceChunks update.ChunkSet
 	// demand is set from the cut on.
 	demand *demand
 }
@@ -100,14 +98,6 @@ func (h *holders) initializeHolders() {
 // GetActiveStripes returns the stripes of which a full node fetches every update.
 func (r *Round) GetActiveStripes() availability.StripeSet {
 	return r.getWholeStripes(r.holders.activeChunks)
-}
-
-// AddReferenceStripes makes a full node fetch and audit stripes of every revealed update until its cut. The audit needs them
-// to judge an uneven update of which the node is a substitute holder or a relay.
-func (r *Round) AddReferenceStripes(now time.Duration, stripes availability.StripeSet) {
-	r.holders.referenceChunks |= r.getChunks(stripes)
-	r.holders.linkToHolders(stripes)
-	r.scheduleStep(now)
 }
 
 // selectSpareChunks returns spareChunks once the node has its active pieces of most known updates. A holder can fail just before the

@@ -47,10 +47,7 @@ type Jobs struct {
 	Keys     []Key
 	Sends    []Send
 	Audits   []Audit
-	// FlushAudit says that the audit must start its approvals. FinishAudit says that no further update is awaited, so that it must
-	// also give its refusals. Each is set once per round, and FinishAudit not before FlushAudit.
-	FlushAudit, FinishAudit bool
-	// FlushVerdicts says that no further piece is expected soon, so that neither the audit nor the unsent verdicts should wait.
+	// FlushVerdicts says that no further piece is expected soon, so that the unsent verdicts should not wait.
 	FlushVerdicts bool
 }
 

@@ -25,7 +25,7 @@ func (d *downloads) planDownloads(now time.Duration) {
 				needed = d.holders.primaryChunks | d.holders.relayed[participant]
 			}
 		case stateRevealed:
-			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined | d.holders.referenceChunks
+			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined
 			d.submitPieces(now, e, needed)
 			needed |= mostlyStored
 		case stateAccepted:

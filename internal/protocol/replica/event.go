@@ -33,8 +33,6 @@ const (
 
 	// EventClosing: the node knows that a quorum has passed its deadline.
 	EventClosing
-	// EventApprovals: a full node's audit has the audit pieces of all awaited updates, and judges them.
-	EventApprovals
 	// EventEndorsements: a full node has audited its active pieces of all awaited updates.
 	EventEndorsements
 	// EventAttestation: a full node has attested results.
@@ -47,7 +45,7 @@ const (
 func (k EventKind) String() string {
 	return [...]string{
 		"unknown", "open", "publish", "deadline", "cut", "decision", "model", "drained",
-		"closing", "approvals", "endorsements", "attestation", "step",
+		"closing", "endorsements", "attestation", "step",
 	}[k]
 }
 

@@ -22,8 +22,6 @@ type Verdict struct {
 	IsApproved bool
 	// Refusal, if not nil, is the encoded reason for which the node refuses the update.
 	Refusal []byte
-	// IsProvisional selects consensus.Round.DeferRefusal for Refusal.
-	IsProvisional bool
 }
 
 // transfer is what a replica needs of a dispersal.Round.
@@ -41,7 +39,6 @@ type transfer interface {
 	AddHeaders(now time.Duration, headers []certificate.Header)
 	AddKey(now time.Duration, key dispersal.Key)
 	HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet)
-	AddReferenceStripes(now time.Duration, stripes availability.StripeSet)
 	AddRefusal(now time.Duration, participant genesis.Participant)
 	HandleDamage(now time.Duration, chunk update.ChunkID)
 	HandleConsensus(now time.Duration)
@@ -114,9 +111,6 @@ func (r *Replica) advanceDispersal() {
 	if ready.ProgressNote != nil {
 		r.publishNote(gossip.NoteProgress, ready.ProgressNote)
 	}
-	if ready.FlushAudit {
-		r.emit(Event{Kind: EventApprovals, Round: round.Round})
-	}
 	if ready.FlushVerdicts {
 		r.emit(Event{Kind: EventEndorsements, Round: round.Round})
 		round.consensus.FlushVerdicts(r.now)
@@ -159,11 +153,6 @@ func (r *Replica) HandleAudit(now time.Duration, participant genesis.Participant
 	r.round.transfer.HandleAudit(now, participant, stripes)
 }
 
-// AddReferenceStripes reports the stripes of which the audit needs the pieces of all updates.
-func (r *Replica) AddReferenceStripes(now time.Duration, stripes availability.StripeSet) {
-	r.round.transfer.AddReferenceStripes(now, stripes)
-}
-
 // HandleDamage reports that a stored chunk is lost.
 func (r *Replica) HandleDamage(now time.Duration, chunk update.ChunkID) {
 	r.round.transfer.HandleDamage(now, chunk)
@@ -178,9 +167,7 @@ func (r *Replica) HandleVerdict(now time.Duration, verdict Verdict) {
 	if verdict.IsApproved {
 		core.Approve(now, verdict.Header)
 	}
-	if verdict.IsProvisional {
-		core.DeferRefusal(now, verdict.Header, verdict.Refusal)
-	} else if verdict.Refusal != nil {
+	if verdict.Refusal != nil {
 		core.Refuse(now, verdict.Header, verdict.Refusal)
 		r.round.transfer.AddRefusal(now, verdict.Header.Participant)
 	}

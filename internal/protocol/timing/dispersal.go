@@ -66,9 +66,6 @@ func (s Schedule) MaxHoldTime() time.Duration { return max(s.Grace()/4, 2*s.Fall
 // MaxSubstitutionTime is the longest download that substitutes may leave until after the closing: 36 s.
 func (s Schedule) MaxSubstitutionTime() time.Duration { return s.Grace() * 4 / 5 }
 
-// ApprovalLead is the time before the end of the grace period at which approvals stop waiting for incomplete updates: 3.85 s.
-func (s Schedule) ApprovalLead() time.Duration { return s.Feedback() + s.Scale(2*time.Second) }
-
 // PublishMargin is the time that a node needs to encode, seal and store an update: 2 s.
 func (s Schedule) PublishMargin() time.Duration { return min(s.Period/8, 2*time.Second) }
 

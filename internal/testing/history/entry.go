@@ -62,7 +62,6 @@ const (
 
 	// These serve only RoundReport.Timeline. See the replica.EventKind of the same name.
 	KindClosing      Kind = "closing"
-	KindApprovals    Kind = "approvals"
 	KindEndorsements Kind = "endorsements"
 	KindAttestation  Kind = "attestation"
 	KindStep         Kind = "step"

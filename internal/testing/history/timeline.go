@@ -4,7 +4,7 @@ import "slices"
 
 // timelineKinds are the steps of RoundReport.Timeline, in their usual order.
 var timelineKinds = []Kind{
-	KindPublish, KindDeadline, KindClosing, KindApprovals, KindEndorsements, KindCut, KindAttestation, KindStep, KindDecision, KindModel,
+	KindPublish, KindDeadline, KindClosing, KindEndorsements, KindCut, KindAttestation, KindStep, KindDecision, KindModel,
 }
 
 // TimelineRow says when the measured full nodes took one step, in seconds from the start of the sync time.

@@ -59,7 +59,7 @@ func listInequalities(s timing.Schedule) []inequality {
 		{"a batch does not time out", 2 * s.BatchDelay, s.ChunkTimeout()},
 		{"another neighbour is asked before the update stalls", s.ChunkTimeout() + s.Dissemination(), s.StragglerTimeout()},
 		{"later holders fetch before the update stalls", s.HolderTimeout() + s.TransferPoll(), s.StragglerTimeout()},
-		{"keys arrive before the last approvals are due", s.HeaderSpread() + 2*s.Dissemination(), s.Grace() - s.ApprovalLead()},
+		{"keys arrive before the last verdicts are due", s.HeaderSpread() + 2*s.Dissemination(), s.Grace() - s.Feedback() - s.Scale(2*time.Second)},
 		{"a trainer has time to train", s.PublishMargin(), s.MaxPublishLead()},
 		// Aggregation
 		{"results are announced before their attestations arrive", s.BatchDelay, s.Dissemination()},
