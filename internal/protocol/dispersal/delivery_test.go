@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/straggler"
 )
 
 // requireStallAfter requires that the node refuses lightLab's update after timeout, within three polls.
@@ -193,6 +194,33 @@ func TestUnendorsedStripeStallsUnlessAReliableHolderOffersIt(t *testing.T) {
 		if (len(f.unavailable) == 0) != isOffered {
 			t.Errorf("offered %t: the node has refused labs %v", isOffered, f.unavailable)
 		}
+	}
+}
+
+func TestTimeBehindABacklogCountsOnlyAgainstAnUpdateThatNoHolderHas(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(22)
+	f.closeRound(labs...)
+	f.announce(peer, allChunks, labs[:20]...)
+	for _, lab := range labs[:20] {
+		f.dag.resolved.Add(lattice.Slot(lab))
+	}
+	f.receiveProgress(peer, labs[21])
+	f.runBacklog(10*time.Second, peer, 1)
+	f.advance(2*time.Second, peer)
+	if unseen, reported := f.deliveries.waits.GetState(labs[20]), f.deliveries.waits.GetState(labs[21]); unseen != straggler.Stalled || reported != straggler.Arriving {
+		t.Errorf("the states are %d and %d, expected Stalled and Arriving", unseen, reported)
+	}
+}
+
+func TestOnlyALateKeyRestartsTheTimeoutOfAnUpdateThatNoHolderHas(t *testing.T) {
+	for keyDelay, remaining := range map[time.Duration]time.Duration{250 * millisecond: 2600 * millisecond, time.Second: 3 * time.Second} {
+		f, _ := newHolder(t)
+		f.addHeaders(lightLab)
+		f.closeRound()
+		f.advance(keyDelay)
+		f.closeRound(lightLab)
+		f.requireStallAfter(remaining)
 	}
 }
 

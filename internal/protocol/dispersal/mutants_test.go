@@ -82,7 +82,7 @@ var mutants = [][4]string{
 	{"no quota", "upload.go", "p.sentCount >= 2*len(p.available)*u.Geometry.SegmentCount", "false"},
 	{"a backlog counts as starvation", "delivery.go", "return best < w.downloads.backlog", "return best < priorityNone"},
 	{"offered chunks count as starvation", "delivery.go", " && hasRoom(w.removeOffered(participant, missing))", ""},
-	{"progress at a neighbour does not count", "delivery.go", "w.entries[slot].hasKey && participant", "false && participant"},
+	{"progress at a neighbour does not count", "delivery.go", "e.isReported = true; e.hasKey {", "e.isReported = true; false {"},
 	{"earlier rounds are forgotten", "machine.go", "m.round.deliveries.recordStragglers()", ""},
 	{"a full pool counts as starvation", "download.go", "d.labRequests.freeBytes > 0 ||", "true ||"},
 	{"no spare pieces", "holders.go", "	return h.spareChunks", "	return 0"},

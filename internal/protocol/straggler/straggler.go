@@ -19,6 +19,9 @@ const (
 	SupplyNone Supply = iota
 	// SupplyQueued says that the node's own link or audit is the limit.
 	SupplyQueued
+	// SupplyUnseen is SupplyQueued for an update of which no holder is known to have anything, although first copies precede the
+	// backlog. Its timeout runs, but it stalls only after the backlog.
+	SupplyUnseen
 	// SupplyLacking says that the node lacks the key, or has room for a chunk that no reliable holder offers.
 	SupplyLacking
 	// SupplyComplete says that the node lacks nothing, and waits for the verdicts of others.
@@ -26,6 +29,11 @@ const (
 	// SupplyDisputed is SupplyComplete with refusals from f+1 nodes or from this one, and so from an honest one.
 	SupplyDisputed
 )
+
+// isIncomplete reports whether the node has yet to receive or audit something of the update.
+func (s Supply) isIncomplete() bool {
+	return s == SupplyQueued || s == SupplyUnseen || s == SupplyLacking
+}
 
 // State is how far the wait for one update has come.
 //
@@ -122,14 +130,14 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	for index, supply := range supplies {
 		w := &r.waits[index]
 		// In a backoff only the node's own download counts as progress, because faulty nodes can feign that of others.
-		hasProgressed := w.hasProgressed && (!w.isInBackoff || supply == SupplyLacking || supply == SupplyQueued)
+		hasProgressed := w.hasProgressed && (!w.isInBackoff || supply.isIncomplete())
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
 		if hasProgressed || w.supply == SupplyComplete && supply != SupplyComplete {
 			w.idleFor = 0
 		} else if supply != SupplyQueued && supply != SupplyNone {
 			w.idleFor += interval
 		}
-		if w.supply, w.hasProgressed = supply, false; supply == SupplyLacking || supply == SupplyQueued {
+		if w.supply, w.hasProgressed = supply, false; supply.isIncomplete() {
 			incompleteCount++
 		}
 		if supply != SupplyNone && w.idleFor >= idleTimeout && !w.isInBackoff {
@@ -150,7 +158,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 			}
 		}
 		switch isStalled := r.minorityFor >= r.Timeout && w.idleFor >= r.getTimeout(w, isPastDeadline); {
-		case w.state == Abandoned || w.supply == SupplyNone:
+		case w.state == Abandoned || w.supply == SupplyNone || w.supply == SupplyUnseen && isStalled:
 		case isStalled:
 			w.state = Stalled
 		case w.state == Stalled:
@@ -163,7 +171,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 // So the refusals share an event with the node's last verdicts.
 func (r *Round) ListRefusable() (refusable []genesis.Participant) {
 	for index, w := range r.waits {
-		if w.state == Arriving && (w.supply == SupplyLacking || w.supply == SupplyQueued) {
+		if w.state == Arriving && w.supply.isIncomplete() {
 			return nil
 		}
 		if w.state == Stalled && w.supply != SupplyNone {

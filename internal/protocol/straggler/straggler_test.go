@@ -13,7 +13,7 @@ import (
 var testRule = Rule{Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second, LabCount: 5, Quorum: 3, FragmentCount: 1}
 
 // runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
-// supplies of one update: . none, q queued, l lacking, c complete, d disputed, and p and C for lacking and complete with progress. The
+// supplies of one update: . none, q queued, u unseen, l lacking, c complete, d disputed, and p and C for lacking and complete with progress. The
 // deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
 func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []string {
 	states, refused := make([]string, len(timelines)), map[genesis.Participant]int{}
@@ -21,7 +21,7 @@ func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []stri
 		supplies := make([]Supply, round.LabCount)
 		var unresolved []genesis.Participant
 		for index, timeline := range timelines {
-			if supplies[index] = Supply(strings.IndexByte(".qlcd", timeline[second])); timeline[second] == 'p' || timeline[second] == 'C' {
+			if supplies[index] = Supply(strings.IndexByte(".qulcd", timeline[second])); timeline[second] == 'p' || timeline[second] == 'C' {
 				supplies[index] = map[byte]Supply{'p': SupplyLacking, 'C': SupplyComplete}[timeline[second]]
 				round.AddProgress(genesis.Participant(index))
 			}
@@ -50,6 +50,7 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "no progress", timelines: "lllll", expected: "AASXX"},
 		{name: "any progress restarts the timeout", timelines: "llpllplllp", expected: "AAAAAAAASR"},
 		{name: "a busy link stops the clock", timelines: "llqqqqll", expected: "AAAAAASX"},
+		{name: "a busy link only delays the stall of an unseen update", timelines: "uuuull", expected: "AAAASX"},
 		{name: "verdicts get the long timeout", timelines: "cccccc", expected: "AAAASX"},
 		{name: "a dispute gets a whole timeout", timelines: "ccccddddd", expected: "AAAAAAASX"},
 		{name: "long timeout before the deadline", timelines: "llllll", expected: "AAAASX", deadlineSeconds: 9},
