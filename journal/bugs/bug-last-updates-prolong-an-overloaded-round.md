@@ -7,6 +7,7 @@ Status: fixed
 **Cause.** After the regular grace period, any new verdicts of most full nodes extended it at a node with a lag of over 10 ms. Faulty labs get such verdicts by completing their updates in turn.
 They needed only one earlier extension, which a transfer of 19 s or a partition supplies.
 
-**Fix.** The last updates extend it only within two steps of a moment at which the regular period was over and most updates were still unresolved. Faulty labs cannot cause that moment.
+**Fix.** The verdicts on the last updates extend nothing. Those get twice the time that most updates have needed beyond the regular period. Faulty labs cannot lengthen that time.
+A fixed bound of two steps was tried first. With CPUs at 1/1000 of the normal speed it lost a quarter of the updates, once approvals no longer came in one batch.
 
-**Test.** `TestLastUpdatesProlongAGracePeriodOnlyBrieflyAndAfterMostHaveOutlastedIt`.
+**Test.** `TestLastUpdatesGetTimeOnlyInProportionToTheOverrunOfMost`.

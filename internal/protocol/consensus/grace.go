@@ -27,8 +27,8 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 	// minEnd is the result of extendGraceOnOverload, which last raised it at extendedAt.
 	minEnd, extendedAt time.Duration
-	// lastUpdatesEnd is the time until which verdicts raise minEnd although most updates are resolved.
-	lastUpdatesEnd time.Duration
+	// overrun is the time after the regular grace period in which verdicts have kept raising minEnd.
+	overrun time.Duration
 	// auditInputs and auditLatency are the arguments of SetAuditLoad.
 	auditInputs  lattice.Bits
 	auditLatency time.Duration
@@ -111,8 +111,8 @@ func (g *gracePeriod) getMaxEnd() time.Duration {
 
 // extendGraceOnOverload leaves an overloaded node two more steps whenever most creators have given new verdicts while most
 // updates are unresolved. A cut would then empty the round. Faulty nodes are too few to meet the first condition.
-// If most updates have outlasted the regular grace period, the first condition suffices for two further steps, so that the last
-// ones are not lost. It must not for longer, because faulty labs can meet it by completing their updates in turn.
+// It leaves at least twice the time for which that has gone on beyond the regular grace period, so that the last updates are not lost.
+// Their own verdicts extend nothing, because faulty labs could complete their updates in turn.
 func (r *Round) extendGraceOnOverload() {
 	g := r.grace
 	if r.schedule.hasCut || !timing.IsOverloaded(r.GetLag()) {
@@ -124,13 +124,13 @@ func (r *Round) extendGraceOnOverload() {
 			activeCount++
 		}
 	}
-	extension, areMostUnresolved := 2*r.timing.MinGraceStep(), r.areMostUpdatesUnresolved(r.schedule.timely)
-	if areMostUnresolved && g.graceStep == timing.GraceStepCount && r.now >= g.getStepEnd(g.graceStep) {
-		g.lastUpdatesEnd = r.now + extension
+	if 2*activeCount <= len(r.followed) || !r.areMostUpdatesUnresolved(r.schedule.timely) {
+		return
 	}
-	if 2*activeCount > len(r.followed) && (areMostUnresolved || r.now < g.lastUpdatesEnd) {
-		g.minEnd, g.extendedAt = min(r.now+extension, g.getMaxEnd()), r.now
+	if r.now <= g.minEnd {
+		g.overrun += max(r.now-max(g.extendedAt, g.schedule.graceStart+r.timing.Grace()), 0)
 	}
+	g.minEnd, g.extendedAt = min(r.now+max(2*r.timing.MinGraceStep(), 2*g.overrun), g.getMaxEnd()), r.now
 }
 
 // SetAuditLoad takes the updates whose audit stripes the node has submitted to its audit, and the longest time that the

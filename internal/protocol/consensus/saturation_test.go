@@ -47,10 +47,10 @@ func TestOverloadExtendsTheGracePeriodOnlyWhileVerdictsArrive(t *testing.T) {
 }
 
 // Faulty labs can make every node give a verdict whenever they choose. In each third of a grace period one more update is accepted.
-func TestLastUpdatesProlongAGracePeriodOnlyBrieflyAndAfterMostHaveOutlastedIt(t *testing.T) {
+func TestLastUpdatesGetTimeOnlyInProportionToTheOverrunOfMost(t *testing.T) {
 	const labCount = 16
 	// Most updates are accepted in step majorityStep. Until then the nodes give an endorsement in each step.
-	for _, majorityStep := range []int{0, 4} {
+	for majorityStep, expected := range map[int]string{0: "aaaaaaaaaaarrrrr", 6: "aaaaaaaaaaaarrrr"} {
 		c := newCluster(t, labCount, 4, nil)
 		c.judge = func(*testNode, certificate.Header) {}
 		c.publish(labCount)
@@ -68,7 +68,7 @@ func TestLastUpdatesProlongAGracePeriodOnlyBrieflyAndAfterMostHaveOutlastedIt(t 
 				}
 			}
 		}
-		checkKinds(t, c.runToDecision(time.Minute).Table, "aaaaaaaaaaarrrrr")
+		checkKinds(t, c.runToDecision(time.Minute).Table, expected)
 	}
 }
 
