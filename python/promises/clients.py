@@ -9,8 +9,7 @@ from typing import Any
 from promises.network import UNKNOWN_OUTCOME, Network, Node
 from promises.updates import encode_safetensors
 
-SCORE_KIND_COUNT = 3
-TYPICAL_SCORE, HARMFUL_SCORE = 144, 96
+ABSENT_SCORE, TYPICAL_SCORE, HARMFUL_SCORE = 0, 144, 96
 
 
 @dataclass(frozen=True)
@@ -32,7 +31,7 @@ async def publish_update(network: Network, node: Node, number: int, name: str, s
     if network.harmful_lab is not None:
         values = [TYPICAL_SCORE] * len(network.nodes)
         values[network.harmful_lab] = HARMFUL_SCORE if number % 8 in (2, 3, 4) else TYPICAL_SCORE
-        scores = bytes(score for value in values for score in [value] + [TYPICAL_SCORE] * (SCORE_KIND_COUNT - 1))
+        scores = bytes(score for value in values for score in (value, TYPICAL_SCORE, TYPICAL_SCORE, ABSENT_SCORE))
     content = encode_safetensors(name, network.parameter_count, scores)
     path = f"rounds/{number}/update"
     code, body = await network.send_request(node, "publish", path, "PUT", content, round=number, name=name, style=style)
@@ -73,7 +72,7 @@ async def read_history(network: Network, node: Node, generator: Random) -> None:
         await network.request_round(node, "contributions", "rounds/{}/contributions", number)
         await network.request_round(node, "progress", "rounds/{}/progress", number)
         await network.send_request(node, "ledger", f"ledger?first_round={max(1, network.decided_round - 1)}")
-        if generator.random() < 100_000 / network.parameter_count:
+        if generator.random() < 100_000 / network.parameter_count / network.fragment_count:
             await network.request_round(node, "model", "models/{}", number)
 
 
@@ -96,9 +95,22 @@ async def wait_to_publish(network: Network, node: Node, status: Any, style: str,
         await asyncio.sleep(generator.uniform(0.3, min(4, network.period / 4)))
 
 
+async def load_fragments(network: Network, node: Node, status: Any, loaded_hashes: dict[int, str]) -> bool:
+    """Download the fragments of the finalized model that differ from `loaded_hashes`, and return whether all have arrived."""
+    number = status["finalized_round"]
+    for index, fragment_hash in enumerate(status["fragment_hashes"]):
+        if loaded_hashes.get(index) != fragment_hash or index == number % network.fragment_count:
+            path = f"models/{number}/fragments/{index}"
+            if (await network.send_request(node, "fragment", path, round=number, fragment=index))[0] != 200:
+                return False
+            loaded_hashes[index] = fragment_hash
+    return True
+
+
 async def run_trainer(network: Network, node: Node, workload: Workload) -> None:
     """The loop of docs/api.md. It sends the same bytes again after a 503 or a lost connection."""
     generator, number = Random(f"{workload.seed}/{node.index}"), 1
+    loaded_hashes: dict[int, str] = {}
     while True:
         code, status = await network.send_request(node, "status", f"status?round={number}&wait=5s")
         if code != 200 or not status["current"] or status["round"] < number:
@@ -106,14 +118,14 @@ async def run_trainer(network: Network, node: Node, workload: Workload) -> None:
             continue
         number = status["round"]
         loads_model = network.parameter_count < 2_000_000 or generator.random() < 0.1
-        if loads_model and (await network.request_round(node, "model", "models/{}", number - 1))[0] != 200:
+        if loads_model and not await load_fragments(network, node, status, loaded_hashes):
             await asyncio.sleep(0.1)
             continue
         style, name = workload.choose_style(node, number), f"{workload.seed}/{node.index}/{number}"
         network.record_event("plan", node=node.index, round=number, style=style)
         await wait_to_publish(network, node, status, style, generator)
-        if node.index in network.replayed_updates:
-            style, name = "replay", network.replayed_updates[node.index]
+        if node.index in network.replaying_labs:
+            style, name = "replay", node.queued_updates[(number - 1) % network.fragment_count + 1]
         while True:
             code, body = await publish_update(network, node, number, name, style)
             if code not in (UNKNOWN_OUTCOME, 503) and body.get("code") != "round_not_open":

@@ -52,10 +52,18 @@ class Network:
     """Each event has a `kind` and the time `end`. A request also has `start`, `node`, `path`, `code` and `body`."""
 
     def __init__(
-        self, binary: Path, directory: Path, full_count: int, weights: list[int], period: int, parameter_count: int
+        self,
+        binary: Path,
+        directory: Path,
+        full_count: int,
+        weights: list[int],
+        period: int,
+        parameter_count: int,
+        fragment_count: int,
     ) -> None:
+        """The model is one tensor, of which each fragment has `parameter_count` values."""
         self.binary, self.directory = binary.resolve(), directory.resolve()
-        self.period, self.parameter_count = period, parameter_count
+        self.period, self.parameter_count, self.fragment_count = period, parameter_count, fragment_count
         # Its own loopback address lets the network keep its ports across restarts, beside other networks.
         self.host = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 255), 2))
         self.nodes = [Node(i, i < full_count, weight, self.directory / f"node{i}") for i, weight in enumerate(weights)]
@@ -66,8 +74,8 @@ class Network:
         self.errors: list[str] = []
         self.documents: dict[int, Event] = {}
         self.decided_round = self.finalized_round = 0
-        self.replayed_updates: dict[int, str] = {}
-        """The name of the update that a lab publishes instead of a new one, by its index."""
+        self.replaying_labs: set[int] = set()
+        """The labs that publish their first update of a fragment instead of a new one."""
         self.harmful_lab: int | None = None
         """The lab that all others give harmful scores in 3 of every 8 rounds."""
         self._bodies: dict[bytes, Any] = {}
@@ -76,13 +84,16 @@ class Network:
 
     async def found(self, settings: dict[str, str], capacities: list[int]) -> None:
         """Write the genesis file and the nodes' directories. `capacities` is empty, or has each `capacity_mbit`."""
-        (self.directory / "model.safetensors").write_bytes(encode_safetensors("initial", self.parameter_count))
+        (self.directory / "model.safetensors").write_bytes(
+            encode_safetensors("initial", self.parameter_count * self.fragment_count)
+        )
         for node in self.nodes:
             flags = [f"--name=lab{node.index}", f"--key={node.index}.key", f"--entry={node.index}.toml"]
             flags += [f"--address={self.host}:{FIRST_PEER_PORT + node.index}"] * node.is_full
             flags += [f"--capacity-mbit={capacities[node.index]}"] if capacities and node.is_full else []
             self._run_command("keygen", f"--weight={node.weight}", *flags)
-        flags = [f"--set={key}={value}" for key, value in {"round_period": f"{self.period}s", **settings}.items()]
+        settings = {"round_period": f"{self.period}s", "fragment_count": str(self.fragment_count), **settings}
+        flags = [f"--set={key}={value}" for key, value in settings.items()]
         entry_files = [f"{node.index}.toml" for node in self.nodes]
         self._run_command("genesis", "create", "--model=model.safetensors", *flags, *entry_files)
         for node in self.nodes:
@@ -275,6 +286,7 @@ class Network:
             code, headers, response = await self._exchange(node, f"{method} /v1/{path}", content)
             body = self._decode_body(kind, code, response)
             fields["is_current"] = headers.get("jinhollow-current") == "true"
+            fields.update({"etag": headers["etag"].strip('"')} if "etag" in headers else {})
         except (OSError, asyncio.IncompleteReadError) as error:
             code, body = UNKNOWN_OUTCOME, {"code": type(error).__name__}
         self.record_event(kind, code=code, body=body, **fields)
@@ -315,14 +327,19 @@ class Network:
         if kind == "status":
             status = {key: value for key, value in json.loads(response).items() if key not in _UNRECORDED_STATUS_KEYS}
             return status | {"recent_rounds": status["recent_rounds"][-2:]} if code == 200 else status
-        if kind != "model" or code != 200:
+        if kind not in ("model", "fragment") or code != 200:
             return self._bodies.get(response) or self._bodies.setdefault(response, json.loads(response))
         weights = memoryview(response)[8 + struct.unpack_from("<Q", response)[0] :]
+        size = 4 * self.parameter_count
+        return {"weights_sha256": [self._record_weights(weights[i : i + size]) for i in range(0, len(weights), size)]}
+
+    def _record_weights(self, weights: memoryview) -> str:
+        """Return the digest of one fragment's weights, under which the record has their prefix."""
         digest = hashlib.sha256(weights).digest()
         if digest not in self._bodies:
-            self._bodies[digest] = {"weights_sha256": digest.hex()}
+            self._bodies[digest] = digest.hex()
             self.record_event("weights", weights_sha256=digest.hex(), prefix=weights[: 4 * WEIGHT_PREFIX_COUNT].hex())
-        return self._bodies[digest]
+        return digest.hex()
 
     async def request_round(self, node: Node, kind: str, path_format: str, number: int) -> tuple[int, Any]:
         """Send a GET request about round `number`, which replaces the braces in `path_format`."""

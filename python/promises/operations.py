@@ -136,13 +136,15 @@ async def lengthen_period(network: Network, generator: Random) -> None:
     """Over half of the weight replays accepted updates for three rounds, which are then overloaded."""
     if network.get_current_period() > network.period:
         return
-    await network.wait_until(lambda: network.finalized_round > 3, 4 * get_timeout(network))
+    await network.wait_until(lambda: network.finalized_round > network.fragment_count + 2, 4 * get_timeout(network))
     total_weight, replayed_weight = sum(node.weight for node in network.nodes), 0
     for node in generator.sample(network.nodes, len(network.nodes)):
         # The first moved model ensures another base model, without which the replay would be a repeat.
-        if replayed_weight <= total_weight / 2 and 1 in node.queued_updates:
-            network.replayed_updates[node.index] = node.queued_updates[1]
+        if replayed_weight <= total_weight / 2 and node.queued_updates.keys() >= set(
+            range(1, network.fragment_count + 1)
+        ):
+            network.replaying_labs.add(node.index)
             replayed_weight += node.weight
     await network.wait_until(lambda: network.get_current_period() > network.period, 4 * get_timeout(network))
-    network.replayed_updates.clear()
+    network.replaying_labs.clear()
     await generator.choice(_CONCURRENT_FAULTS)(network, generator)

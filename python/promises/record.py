@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 
 Event = dict[str, Any]
 
-WEIGHT_PREFIX_COUNT = 8192
-"""The number of each model's weights that a record holds."""
+WEIGHT_PREFIX_COUNT = 16384
+"""The number of each fragment's weights that a record holds."""
 FULL_REPUTATION = 255
 OUTAGE_STATES = {"down", "paused", "cut"}
 _DROP_DETECTION_SECONDS = 31
@@ -75,6 +75,8 @@ class Record:
         self.genesis, self.end = self.by_kind["genesis"][0], self.events[-1]["end"]
         parsed = tomllib.loads(self.genesis["text"])
         self.settings, self._members = parsed["settings"], parsed["member"]
+        self._initial_hashes = parsed["model"].get("initial_fragment_hashes", [parsed["model"]["initial_hash"]])
+        self.fragment_count = len(self._initial_hashes)
         self.nodes = range(len(self._members))
         self.full = [node for node in self.nodes if self._members[node]["full"]]
         self.quorum = 2 * len(self.full) // 3 + 1
@@ -157,6 +159,22 @@ class Record:
 
     def has_model(self, number: int) -> bool:
         return bool(self.documents.get(number, {}).get("model_hash"))
+
+    def get_fragment_hashes(self, number: int) -> list[str]:
+        """Return the certified hashes after round `number`, or none if the record lacks its model certificate."""
+        if number and not self.has_model(number):
+            return []
+        document = self.documents.get(number)
+        return list(document.get("fragment_hashes", [document["model_hash"]]) if document else self._initial_hashes)
+
+    def list_served_fragments(self) -> list[tuple[str, str, Event]]:
+        """Return the certified hash, the digest of the served weights, and the request, for each fragment in a download."""
+        served = []
+        for event in self.list_replies("model", "fragment"):
+            if hashes := self.get_fragment_hashes(event["round"]):
+                hashes = [hashes[event["fragment"]]] if "fragment" in event else hashes
+                served += [(*pair, event) for pair in zip(hashes, event["body"]["weights_sha256"], strict=True)]
+        return served
 
     def is_skipped(self, number: int) -> bool:
         document, rollback = self.documents[number], self.amendments.get(number, {}).get("rollback", {})

@@ -63,7 +63,9 @@ class Options:
     light_nodes: int = 3
     period: int = 12
     seconds: float = 240
+    fragments: int = 1
     parameters: int = 16384
+    """Of each fragment."""
     max_delay: float = 0.02
     early_share: float = 0.4
     light_uplink_mbit: float = 0
@@ -129,6 +131,7 @@ async def read_final_state(network: Network) -> None:
                     await network.request_round(server, "explanation", path_format, number)
         await network.send_request(node, "ledger", f"ledger?last_round={last_round}")
         await network.send_request(node, "evidence", "evidence")
+        await network.send_request(node, "network", "network")
     network.record_event("finish")
 
 
@@ -167,7 +170,13 @@ async def record_history(options: Options) -> list[Event]:
         raise ValueError(f"the network has {node_count} nodes, expected at most {FIRST_API_PORT - FIRST_PEER_PORT}")
     options.directory.mkdir(parents=True)
     network = Network(
-        options.binary, options.directory, options.full_nodes, weights, options.period, options.parameters
+        options.binary,
+        options.directory,
+        options.full_nodes,
+        weights,
+        options.period,
+        options.parameters,
+        options.fragments,
     )
     try:
         await run_network(network, options, generator)

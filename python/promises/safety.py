@@ -1,6 +1,7 @@
 """Checks that answers are certified, consistent and durable. Each yields whether an assertion holds, and its subject."""
 
 import json
+import math
 import operator
 import struct
 from collections import Counter, defaultdict
@@ -9,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from jinhollow_verify import InvalidDocumentError, parse_genesis, verify_document
 from jinhollow_verify.encoding import compute_hash, encode_prefix
 from promises.record import FULL_REPUTATION, WEIGHT_PREFIX_COUNT, Event, Record, Timeline, get_verdict
-from promises.updates import decode_values
+from promises.updates import decode_values, quantize_values
 
 Assertions = Iterator[tuple[bool, Event | str]]
 
@@ -17,7 +18,7 @@ RETAINED_ROUND_COUNT = 8
 REPUTATION_RECOVERY = 8
 MAX_PAID_HARM = 127
 _STATEMENT_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest", "next_seed")
-_MODEL_KEYS = ("model_hash", "aggregate_root", "standings")
+_MODEL_KEYS = ("model_hash", "fragment_hashes", "aggregate_root", "standings")
 
 
 def check_certificates(record: Record) -> Assertions:
@@ -40,9 +41,16 @@ def compute_decision_digest(document: Event) -> bytes:
 
 def check_agreement(record: Record) -> Assertions:
     """Each round has one decision, one model hash and one set of weights, in one chain."""
-    weights: dict[int, Event] = {}
-    for event in record.list_replies("model"):
-        yield weights.setdefault(event["round"], event["body"]) == event["body"], event
+    digests: dict[str, str] = {}
+    for fragment_hash, digest, event in record.list_served_fragments():
+        yield digests.setdefault(fragment_hash, digest) == digest, event
+        yield event["kind"] == "model" or event["etag"] == fragment_hash, event
+    size, indexes = record.genesis["parameter_count"], range(record.fragment_count)
+    for event in record.list_replies("network"):
+        yield (
+            event["body"]["fragments"] == [[{"name": "w", "first_row": i * size, "row_count": size}] for i in indexes],
+            event,
+        )
     for event in record.list_replies("round", "origin"):
         if document := record.documents.get(event["round"]):
             keys = (*_STATEMENT_HASHES, "next_period_state", *_MODEL_KEYS * bool(event["body"].get("model_hash")))
@@ -50,6 +58,8 @@ def check_agreement(record: Record) -> Assertions:
     for event in record.list_replies("status"):
         if record.has_model(number := event["body"]["finalized_round"]):
             yield event["body"]["model_hash"] == record.documents[number]["model_hash"], event
+            yield event["body"]["fragment_hashes"] == record.get_fragment_hashes(number), event
+        yield event["body"]["fragment"] == event["body"]["round"] % record.fragment_count, event
     for number, document in record.documents.items():
         previous = record.documents.get(number - 1)
         digest = compute_decision_digest(previous).hex() if previous else document["network_id"]
@@ -73,7 +83,11 @@ def check_durability(record: Record) -> Assertions:
                 model_reports[node].add_report(event["round"], event["end"])
             elif kind == "round" and is_ok:
                 yield event["round"] > model_reports[node].get_round_before(start), event
-        elif kind in ("model", "contributions") and event["round"] <= finalized_round and is_retained(record, event):
+        elif (
+            kind in ("model", "fragment", "contributions")
+            and event["round"] <= finalized_round
+            and is_retained(record, event)
+        ):
             is_pruned_aggregate = kind == "contributions" and event["code"] == 410
             yield is_ok or is_pruned_aggregate or "stopping" in record.get_request_states(event), event
 
@@ -81,7 +95,7 @@ def check_durability(record: Record) -> Assertions:
 def is_retained(record: Record, request: Event) -> bool:
     node, number = request["node"], request["round"]
     pins = [pin for pin in record.by_kind["pin"] if (pin["node"], pin["round"], pin["code"]) == (node, number, 200)]
-    if request["kind"] == "model" and pins and pins[0]["end"] < request["start"]:
+    if request["kind"] != "contributions" and pins and pins[0]["end"] < request["start"]:
         return True
     # A node that has passed the round through a checkpoint needs a peer for its model.
     has_passed = record.finalized[node].get_time(number) > record.finalized[None].get_time(number + 1)
@@ -136,7 +150,10 @@ def check_accepted_updates(record: Record) -> Assertions:
             yield bool(attempts), f"round {number} accepts an update that node {node} has not taken"
             if first := record.queued.get((node, number)):
                 yield document["decisions"][node]["payload_hash"] == first["body"]["payload_hash"], first
-                if first["style"] == "replay" and record.get_verdict(node, 1) == "accept":
+                if (
+                    first["style"] == "replay"
+                    and record.get_verdict(node, (number - 1) % record.fragment_count + 1) == "accept"
+                ):
                     yield document["decisions"][node].get("repeat", False), first
             if attempts and all(deadlines) and not has_restart:
                 yield attempts[0]["start"] < max(deadlines) + 0.25, attempts[0]
@@ -226,11 +243,12 @@ def check_ledger(record: Record) -> Assertions:
 def check_standings(record: Record) -> Assertions:
     """Only the lab with harmful scores loses standing. That survives every round without a step, and recovers slowly."""
     harmful_labs = [event["node"] for event in record.by_kind["harmful_lab"]]
+    recovery = math.ceil(REPUTATION_RECOVERY / record.fragment_count)
     for number in filter(record.has_model, record.documents):
         for node in record.nodes:
             before, after = record.get_standing(node, number - 1), record.get_standing(node, number)
             record.tallies["lowered standings"] += after != (FULL_REPUTATION, 0)
-            holds = after[0] <= before[0] + REPUTATION_RECOVERY if record.takes_step(number) else after == before
+            holds = after[0] <= before[0] + recovery if record.takes_step(number) else after == before
             holds &= node in harmful_labs or after == (FULL_REPUTATION, 0)
             yield holds, f"round {number} changes the standing of node {node} from {before} to {after}"
 
@@ -288,37 +306,44 @@ def compute_dot_product(left: Sequence[float], right: Sequence[float]) -> float:
 
 
 def check_model_inputs(record: Record) -> Assertions:
-    """A step, as recovered from the served weights, is the mean of the accepted updates by weight and reputation."""
+    """A round changes only its fragment. Its step, as recovered from the served weights, is the mean of the accepted
+    updates by weight and reputation, with that fragment's momentum."""
     count = min(record.genesis["parameter_count"], WEIGHT_PREFIX_COUNT)
-    prefixes = {e["weights_sha256"]: bytes.fromhex(e["prefix"]) for e in record.by_kind["weights"]}
-    models = {e["round"]: prefixes[e["body"]["weights_sha256"]] for e in record.list_replies("model")}
+    prefixes = {
+        e["weights_sha256"]: struct.unpack(f"<{count}f", bytes.fromhex(e["prefix"])) for e in record.by_kind["weights"]
+    }
+    weights = {fragment_hash: prefixes[digest] for fragment_hash, digest, _ in record.list_served_fragments()}
     rate, decay = record.settings["outer_rate"], record.settings["outer_momentum"]
-    momenta, number = [[0.0] * count], 1
-    while number in models and number - 1 in models and record.has_model(number):
-        if record.takes_step(number):
-            before, after = (struct.unpack(f"<{count}f", models[n]) for n in (number - 1, number))
-            steps = [(a - b) / rate for a, b in zip(before, after, strict=True)]
-            mean = [(step - decay * decay * v) / (1 + decay) for step, v in zip(steps, momenta[-1], strict=True)]
-            momenta.append([decay * v + value for v, value in zip(momenta[-1], mean, strict=True)])
-            yield from compare_mean(record, number, mean)
-        else:
-            source = record.get_rollback_target(number) or number - 1
-            momenta.append(momenta[source])
-            yield models[number] == models[source], f"round {number} does not have the weights of round {source}"
-        number += 1
+    momenta = {fragment_hash: [0.0] * count for fragment_hash in record.get_fragment_hashes(0)}
+    for number in sorted(filter(record.has_model, record.documents)):
+        source, index = record.get_rollback_target(number) or number - 1, number % record.fragment_count
+        expected, actual = record.get_fragment_hashes(source), record.get_fragment_hashes(number)
+        if expected and record.takes_step(number):
+            before, after = expected.pop(index), actual.pop(index)
+            if before in momenta and before in weights and after in weights:
+                steps = [(a - b) / rate for a, b in zip(weights[before], weights[after], strict=True)]
+                mean = [
+                    (step - decay * decay * v) / (1 + decay) for step, v in zip(steps, momenta[before], strict=True)
+                ]
+                momenta[after] = [decay * v + value for v, value in zip(momenta[before], mean, strict=True)]
+                record.tallies["recomputed steps"] += 1
+                yield from compare_mean(record, number, mean)
+        yield not expected or actual == expected, f"round {number} changes fragments of round {source} without a step"
 
 
 def compare_mean(record: Record, number: int, mean: list[float]) -> Assertions:
-    weights, updates, residual = record.get_weights(number), {}, mean
+    weights, updates, expected = record.get_weights(number), {}, [0.0] * len(mean)
     for node in record.nodes:
         if attempts := record.attempts.get((node, number)):
             name = record.queued.get((node, number), attempts[0])["name"]
-            updates[node] = decode_values(name, record.genesis["parameter_count"], len(mean))
+            values = decode_values(name, record.genesis["parameter_count"], len(mean))
+            updates[node] = quantize_values(values, record.settings["update_bits"])
     accepted = record.list_accepted(number)
     shares = {node: weights[node] * record.get_standing(node, number)[0] / FULL_REPUTATION for node in accepted}
     total = sum(shares.values())
     for node in shares.keys() & updates.keys():
-        residual = [r - shares[node] / total * value for r, value in zip(residual, updates[node], strict=True)]
+        expected = [e + shares[node] / total * value for e, value in zip(expected, updates[node], strict=True)]
+    residual = list(map(operator.sub, mean, quantize_values(expected, record.settings.get("result_bits", 4))))
     for node, update in updates.items():
         error = compute_dot_product(residual, update) / compute_dot_product(update, update) * total / weights[node]
         yield abs(error) < 0.35, f"round {number}: the share of node {node} is off by {error:+.2f} of its weight"
