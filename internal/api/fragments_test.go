@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,12 +12,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
 )
@@ -36,6 +40,42 @@ func sendRequest(server *Server, method, target string, body io.Reader, headers 
 	}
 	server.ServeHTTP(response, request)
 	return response
+}
+
+func TestRoundsStepOneFragmentEach(t *testing.T) {
+	labs := startTestNetwork(t, setFragmentCount(3))
+	ctx, client := t.Context(), labs[0].client
+	network, status := nodetest.Must(client.GetNetwork(ctx)), nodetest.Must(client.GetStatus(ctx))
+	if actual := fmt.Sprint(network.Fragments); actual != "[[{weight 0 22}] [{weight 22 21}] [{weight 43 21}]]" || network.Settings.ResultBits != 4 {
+		t.Fatalf("the fragments are %s, and result_bits is %d", actual, network.Settings.ResultBits)
+	}
+	for round := uint64(1); round <= 4; round++ {
+		index, previous := int(round%3), status.FragmentHashes
+		rows := network.Fragments[index][0]
+		tensors := []genesis.Tensor{{Name: rows.Name, Shape: []int{rows.RowCount, 64}}}
+		if status.Fragment != index {
+			t.Fatalf("round %d has fragment %d, expected %d", round, status.Fragment, index)
+		}
+		for seed, lab := range labs {
+			nodetest.Must(lab.client.WaitForStatus(ctx, round, testTimeout))
+			nodetest.Must(lab.client.PublishUpdate(ctx, round, encodeTensors(t, tensors, generateUpdate(10*int(round) + seed)[:64*rows.RowCount])))
+		}
+		status = nodetest.Must(client.WaitForStatus(ctx, round+1, testTimeout))
+		hashes := status.FragmentHashes
+		if hashes == previous || hashes != previous.With(index, hashes.Get(index)) || hashes.ModelHash().String() != status.ModelHash {
+			t.Fatalf("round %d changes the hashes from %v to %v, expected only that of fragment %d", round, previous.List(), hashes.List(), index)
+		}
+		_, whole, err := safetensors.Read(nodetest.Must(client.GetModel(ctx, round, 0)), testTensors)
+		requireNoError(t, err)
+		_, weights, err := safetensors.Read(nodetest.Must(client.GetFragment(ctx, round, index, 0)), tensors)
+		if err != nil || !slices.Equal(weights, whole[64*rows.FirstRow:][:len(weights)]) || slices.Max(weights) == 0 {
+			t.Fatalf("round %d: the fragment is unchanged, or not that part of the model (error %v)", round, err)
+		}
+		sample := nodetest.Must(client.GetSample(ctx, round))
+		if ranges := sample.Tensors[0].Ranges; ranges[len(ranges)-1][1] > len(weights) {
+			t.Errorf("round %d samples %v, expected indexes below %d", round, ranges, len(weights))
+		}
+	}
 }
 
 func TestWeightsAreServedInRanges(t *testing.T) {
@@ -69,6 +109,32 @@ func TestWeightsAreServedInRanges(t *testing.T) {
 			if actual := nodetest.Must(io.ReadAll(nodetest.Must(parts.NextPart()))); string(actual) != expected {
 				t.Errorf("%s has the part %q, expected %q", target, actual, expected)
 			}
+		}
+	}
+}
+
+func TestDownloadOfManyChunksEndsBeforeADamagedOne(t *testing.T) {
+	file, directory := generateFile(1024, "F32"), t.TempDir()
+	server, listener := startLoneServer(t, directory, file.commitToTwoFragments, file.newReader())
+	serveUntilCleanup(t, server, listener)
+	client := nodetest.Must(NewClient(ClientOptions{URL: "http://" + listener.Addr().String(), Token: testToken}))
+	defer client.Close()
+	expected := nodetest.Must(io.ReadAll(nodetest.Must(client.GetModel(t.Context(), 0, testTimeout))))
+	if !bytes.HasSuffix(expected, nodetest.Must(io.ReadAll(file.newReader()))[len(file.header):]) {
+		t.Fatal("the model differs from the initial one")
+	}
+	for _, path := range nodetest.Must(filepath.Glob(filepath.Join(directory, "*", "*"))) {
+		if data, _ := os.ReadFile(path); len(data) > file.dataBytes/2 {
+			data[file.dataBytes/3]++
+			requireNoError(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	// The node waits for a peer that has the fragment.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if body, err := client.GetModel(ctx, 0, 0); err == nil {
+		if actual, err := io.ReadAll(body); err == nil || !bytes.HasPrefix(expected, actual) {
+			t.Errorf("the download has %d bytes and the error %v, expected an error after a prefix of the model", len(actual), err)
 		}
 	}
 }

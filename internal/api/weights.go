@@ -101,9 +101,14 @@ func (d *deferredResponse) Write(data []byte) (int, error) {
 	return d.ResponseWriter.Write(data)
 }
 
-// ReadFrom gives io.Copy a buffer that needs a quarter of the system calls.
+// downloadBuffers are large enough that the node verifies the chunks of one read on all cores.
+var downloadBuffers = sync.Pool{New: func() any { return new([4 << 20]byte) }}
+
+// ReadFrom replaces the small buffer of io.Copy.
 func (d *deferredResponse) ReadFrom(reader io.Reader) (int64, error) {
-	return io.CopyBuffer(struct{ io.Writer }{d}, reader, make([]byte, progressBytes))
+	buffer := downloadBuffers.Get().(*[4 << 20]byte)
+	defer downloadBuffers.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{d}, reader, buffer[:])
 }
 
 // guardedReader keeps the error that http.ServeContent ignores, and ends the reads of its goroutine, which can outlive the call.

@@ -137,6 +137,10 @@ func (r *fragmentReader) ReadAt(buffer []byte, offset int64) (count int, _ error
 	defer r.mutex.Unlock()
 	for count < len(buffer) {
 		position := offset + int64(count)
+		if whole := buffer[count : len(buffer)-(len(buffer)-count)%model.CheckpointChunkSize]; r.readWholeChunks(whole, position) {
+			count += len(whole)
+			continue
+		}
 		if index := int(position / model.CheckpointChunkSize); len(r.chunk) == 0 || index != r.chunkIndex {
 			if !r.fillChunk(index) && (r.verifyFiles() != nil || !r.fillChunk(index)) {
 				return count, sourceError{fmt.Errorf("chunk %d of fragment %d of round %d is %w: a file is damaged or missing", index, r.checkpoint.Index, r.checkpoint.Round, ErrUnavailable)}
@@ -145,6 +149,18 @@ func (r *fragmentReader) ReadAt(buffer []byte, offset int64) (count int, _ error
 		count += copy(buffer[count:], r.chunk[position%model.CheckpointChunkSize:])
 	}
 	return count, nil
+}
+
+// readWholeChunks fills buffer on all cores, if it consists of chunks. It returns whether all of them are verified.
+func (r *fragmentReader) readWholeChunks(buffer []byte, offset int64) bool {
+	if r.stored == nil || len(buffer) == 0 || offset%model.CheckpointChunkSize != 0 {
+		return false
+	}
+	first, leaves := int(offset/model.CheckpointChunkSize), make([]signing.Hash, len(buffer)/model.CheckpointChunkSize)
+	parallel.ForEach(len(leaves), func(index int) {
+		leaves[index], _ = r.readChunk(r.stored, first+index, buffer[index*model.CheckpointChunkSize:]) // An error gives the zero hash.
+	})
+	return slices.Equal(leaves, r.tree.Leaves()[first:][:len(leaves)])
 }
 
 func (r *fragmentReader) fillChunk(index int) (isVerified bool) {
