@@ -75,6 +75,9 @@ func BuildReport(input Input) Report {
 	}
 	outcome, advice := describeOutcome(input)
 	lines := []string{fmt.Sprintf("Round %d, participant %d (%q): %s.", input.Round, input.Participant, report.Name, outcome)}
+	if count := input.Config.Settings.GetFragmentCount(); count > 1 {
+		lines = append(lines, fmt.Sprintf("The round carries fragment %d of %d, as does round %d.", input.Config.FragmentIndex(input.Round), count, input.Round+uint64(count)))
+	}
 	if standing := input.Standing; standing != nil {
 		report.Reputation = new(float64(standing.Reputation) / certificate.FullReputation)
 		if note := ledger.DescribeStanding(*standing); note != "" {

@@ -226,9 +226,10 @@ func NewDefault(overrides Overrides) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
+	cycleRounds := s.Genesis.GetFragmentCount()
 	for index, adversary := range []Adversary{
 		{Kind: "equivocate", Rounds: NewSet(2, 2)},
-		{Kind: "replay", Rounds: NewOpenSet(3)},
+		{Kind: "replay", Rounds: NewOpenSet(2 + cycleRounds)},
 		{Kind: "sign_flip", Rounds: NewOpenSet(2), Factor: 50},
 	} {
 		if 3*(index+1) >= s.Labs || !s.IncludesRound(uint64(adversary.Rounds.GetMinimum())) {
@@ -240,7 +241,7 @@ func NewDefault(overrides Overrides) (*Scenario, error) {
 		expectation := Expectation{adversary.Nodes, adversary.Rounds, "exclude"}
 		if adversary.Kind == "sign_flip" {
 			// Poison is accepted, and the other labs' scores then stop its credit.
-			expectation.Rounds, expectation.Outcome = NewOpenSet(adversary.Rounds.GetMinimum()+4), "unpaid"
+			expectation.Rounds, expectation.Outcome = NewOpenSet(adversary.Rounds.GetMinimum()+4*cycleRounds), "unpaid"
 		}
 		if s.IncludesRound(uint64(expectation.Rounds.GetMinimum())) {
 			s.Expectations = append(s.Expectations, expectation)
