@@ -21,7 +21,7 @@ const (
 	KindSynthetic Kind = "synthetic"
 )
 
-// Limits of Recipe.ParameterCount.
+// Limits of Recipe.ParameterCount for KindBuiltin.
 const (
 	MinParameterCount = 5_000
 	MaxParameterCount = 200_000_000
@@ -77,15 +77,15 @@ func (r Recipe) Validate() error {
 	if r.Kind != KindBuiltin && r.Kind != KindSynthetic {
 		return fmt.Errorf("trainer is %q, expected %q or %q", r.Kind, KindBuiltin, KindSynthetic)
 	}
-	minParameterCount := float64(MinParameterCount)
+	minParameterCount, maxParameterCount := float64(MinParameterCount), float64(MaxParameterCount)
 	if r.Kind == KindSynthetic {
-		minParameterCount = 1_000 // It has no architecture to fit.
+		minParameterCount, maxParameterCount = 1_000, genesis.MaxParameters // It has no architecture to fit, and holds no weights.
 	}
 	for _, field := range []struct {
 		name                    string
 		value, minimum, maximum float64
 	}{
-		{"parameters", float64(r.ParameterCount), minParameterCount, MaxParameterCount},
+		{"parameters", float64(r.ParameterCount), minParameterCount, maxParameterCount},
 		{"dirichlet_alpha", r.DirichletAlpha, 0, 1e6},
 		{"size_sigma", r.SizeSigma, 0, 10},
 		{"steps", float64(r.StepCount), 1, 100_000},

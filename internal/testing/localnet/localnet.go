@@ -131,6 +131,7 @@ func (l *launcher) prepareRun() (err error) {
 	if _, err := os.Stat(filepath.Join(l.Directory, worker.GenesisFileName)); err == nil && !l.Placement.isMultiHost() {
 		return InputError{fmt.Errorf("directory %s already holds a network; delete it or choose another", l.Directory)}
 	}
+	defer l.initial.release()
 	if l.initial, err = buildInitialModel(l.Scenario); err != nil {
 		return InputError{err}
 	}
@@ -210,5 +211,6 @@ func Merge(paths []string, outages []Outage) (*history.Report, error) {
 	}
 	// Without the file of an external initial model, the report has no recomputation.
 	initial, _ := buildInitialModel(merged.GetScenario())
+	defer initial.release()
 	return merged.BuildReport(initial.weights), nil
 }

@@ -134,7 +134,7 @@ func (l *launcher) probeLoss(n *localNode, round uint64) error {
 	if err != nil {
 		return err
 	}
-	_, weights, err := safetensors.Read(body, l.initial.tensors)
+	_, weights, err := safetensors.Read(body, l.initial.Tensors)
 	if err := errors.Join(err, body.Close()); err != nil {
 		return err
 	}

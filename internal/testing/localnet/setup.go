@@ -1,12 +1,10 @@
 package localnet
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -18,11 +16,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/huggingface"
-	"github.com/jinhollow/jinhollow/internal/input"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
@@ -35,36 +29,6 @@ const (
 	recomputedParameterLimit          = 60_000_000
 	multiHostRecomputedParameterLimit = 30_000_000
 )
-
-// initialModel is what the genesis file commits to.
-type initialModel struct {
-	tensors []genesis.Tensor
-	weights []float32
-	recipe  []byte
-}
-
-func buildInitialModel(s *scenario.Scenario) (initial initialModel, err error) {
-	if s.Model.InitialModel == "" {
-		recipe := worker.BuildRecipe(s)
-		if err := recipe.Validate(); err != nil {
-			return initial, err
-		}
-		initial = initialModel{recipe.ListTensors(), recipe.BuildInitialWeights(), recipe.Encode()}
-	} else {
-		file, err := huggingface.OpenModel([]string{s.Model.InitialModel}, nil)
-		if err != nil {
-			return initial, fmt.Errorf("model.file: %w", err)
-		}
-		defer file.Close()
-		if initial.tensors, initial.weights, err = safetensors.Read(file.NewReader(), nil); err != nil {
-			return initial, fmt.Errorf("model.file %s: %w", s.Model.InitialModel, err)
-		}
-	}
-	if s.Model.Recipe != "" {
-		initial.recipe, err = input.ReadFile(s.Model.Recipe, genesis.MaxRecipeBytes)
-	}
-	return initial, err
-}
 
 // buildPlan assigns nodes and ports.
 func (l *launcher) buildPlan() (err error) {
@@ -93,7 +57,7 @@ func (l *launcher) buildPlan() (err error) {
 		return err
 	}
 	l.plan.LauncherAddress = l.listener.Addr().String()
-	l.plan.RecordedRounds = uint64(parameterLimit * s.Genesis.GetFragmentCount() / (s.Labs * len(l.initial.weights)))
+	l.plan.RecordedRounds = uint64(parameterLimit * s.Genesis.GetFragmentCount() / (s.Labs * l.initial.ParameterCount()))
 	// Idle threads spin, which costs more than they gain once processes outnumber cores.
 	threadCount, _ := strconv.Atoi(os.Getenv("GOMAXPROCS"))
 	l.plan.ThreadCount = cmp.Or(max(threadCount, 0), min(runtime.NumCPU(), max(1, 4*runtime.NumCPU()/len(l.plan.LocalNodes))))
@@ -102,12 +66,8 @@ func (l *launcher) buildPlan() (err error) {
 
 // writeFiles writes the genesis file, the plan and each local node's directory.
 // Existing data directories are kept.
-func (l *launcher) writeFiles() error {
-	commitment, err := model.DescribeWeights(l.Scenario.Genesis, l.initial.tensors, l.initial.weights, l.initial.recipe)
-	if err != nil {
-		return InputError{err}
-	}
-	file := l.Scenario.BuildGenesisFile(commitment, l.plan.Addresses)
+func (l *launcher) writeFiles() (err error) {
+	file := l.Scenario.BuildGenesisFile(l.initial.Model, l.plan.Addresses)
 	if l.genesisText, err = file.Encode(); err != nil {
 		return err
 	}
@@ -124,26 +84,23 @@ func (l *launcher) writeFiles() error {
 	if err != nil {
 		return err
 	}
-	var encoded bytes.Buffer
 	if err := errors.Join(
-		safetensors.Write(&encoded, l.initial.tensors, l.initial.weights),
 		os.WriteFile(filepath.Join(l.Directory, worker.GenesisFileName), l.genesisText, 0o644),
 		os.WriteFile(filepath.Join(l.Directory, worker.PlanFileName), planText, 0o600),
 	); err != nil {
 		return err
 	}
 	var group errgroup.Group
-	// Each initialization holds a copy of the model state.
-	group.SetLimit(max(1, min(2*runtime.NumCPU(), 100_000_000/len(l.initial.weights))))
+	group.SetLimit(runtime.NumCPU())
 	for _, index := range l.plan.LocalNodes {
 		n := &localNode{index: index, directory: worker.GetNodeDirectory(l.Directory, index), token: rand.Text(), apiAddress: l.ports.takeAddress()}
 		l.nodes[index], l.localNodes = n, append(l.localNodes, n)
-		group.Go(func() error { return l.writeNodeFiles(n, encoded.Bytes()) })
+		group.Go(func() error { return l.writeNodeFiles(n) })
 	}
 	return group.Wait()
 }
 
-func (l *launcher) writeNodeFiles(n *localNode, encoded []byte) (err error) {
+func (l *launcher) writeNodeFiles(n *localNode) (err error) {
 	if n.client, err = api.NewClient(api.ClientOptions{URL: n.getAPIURL(), Token: n.token}); err != nil {
 		return err
 	}
@@ -184,7 +141,7 @@ func (l *launcher) writeNodeFiles(n *localNode, encoded []byte) (err error) {
 		// A lab that joins later gets the model from its peers.
 		return node.InitDataDirectory(fileSystem, l.genesis, nil, nil)
 	}
-	return node.InitDataDirectory(fileSystem, l.genesis, bytes.NewReader(encoded), l.initial.recipe)
+	return node.InitDataDirectory(fileSystem, l.genesis, l.initial.newReader(), l.initial.recipe)
 }
 
 // NodeInfo is an element of nodes.json.
