@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -101,4 +102,21 @@ func TestRetryRestoresALostPayload(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetryAfterALostDiskIsNotQueued(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 2 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		lab := w.Labs[4]
+		lab.MustPublish(2)
+		time.Sleep(time.Second)
+		_ = lab.Kill()
+		lab.Disk = memoryfs.New()
+		lab.Start()
+		w.WaitUntil("the node has its header from its peers", func() bool { return lab.GetStatus().Round == 2 && lab.GetStatus().Published })
+		// The node abstains, so it stores and delivers no payload.
+		_, err := lab.PublishVariant(2, 0)
+		w.RequireErrorIs(err, node.ErrNotSigning)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -70,7 +71,9 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 	defer n.publishSlot.Release(1)
 	header, err := n.checkPublication(ctx, number)
 	if header != nil {
-		err = n.acceptRetry(ctx, *header, pieces, isScoredByNode)
+		if err = n.acceptRetry(ctx, *header, pieces, isScoredByNode); err == nil {
+			err = n.checkQueued(ctx, *header)
+		}
 	} else if err == nil {
 		header, err = n.storeAndSign(ctx, number, pieces)
 	}
@@ -140,6 +143,20 @@ func (n *Node) findEarlierHeader(number uint64) (*certificate.Header, error) {
 		return &certificate.Header{Participant: self, Round: number, PayloadHash: value.PayloadHash}, nil
 	}
 	return nil, nil
+}
+
+// checkQueued returns an error if the node knows header of an undecided round only from its peers, and cannot store the payload.
+func (n *Node) checkQueued(ctx context.Context, header certificate.Header) error {
+	if slices.ContainsFunc(readHeaderFile(n.options.FS, receiptDirectory, header.Round), header.SameContent) {
+		return nil
+	}
+	isQueued, err := callOnLoop(ctx, n, func(l *loop) (bool, error) {
+		return header.Round <= n.GetDecidedRound() || l.replica.HasOpenPayloads(header.Round), nil
+	})
+	if err == nil && !isQueued {
+		return fmt.Errorf("%w: an earlier process signed this update of round %d, and this one cannot store or deliver it now", ErrNotSigning, header.Round)
+	}
+	return err
 }
 
 // storeReceipt keeps header beyond its WAL. A failure costs only the answer to a late retry.
