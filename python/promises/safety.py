@@ -241,7 +241,7 @@ def check_ledger(record: Record) -> Assertions:
 
 
 def check_standings(record: Record) -> Assertions:
-    """Only the lab with harmful scores loses standing. That survives every round without a step, and recovers slowly."""
+    """Only the lab with harmful scores loses reputation or credit. It recovers slowly, and only in steps."""
     harmful_labs = [event["node"] for event in record.by_kind["harmful_lab"]]
     recovery = math.ceil(REPUTATION_RECOVERY / record.fragment_count)
     for number in filter(record.has_model, record.documents):
@@ -249,7 +249,7 @@ def check_standings(record: Record) -> Assertions:
             before, after = record.get_standing(node, number - 1), record.get_standing(node, number)
             record.tallies["lowered standings"] += after != (FULL_REPUTATION, 0)
             holds = after[0] <= before[0] + recovery if record.takes_step(number) else after == before
-            holds &= node in harmful_labs or after == (FULL_REPUTATION, 0)
+            holds &= node in harmful_labs or (after[0] == FULL_REPUTATION and after[1] <= MAX_PAID_HARM)
             yield holds, f"round {number} changes the standing of node {node} from {before} to {after}"
 
 
