@@ -57,3 +57,51 @@ steadily in round 1 and in one burst in round 2. No variant lost an update.
 | 192, without it | 3.5 s; 3,977 | 6.1 s; 3,040 |
 
 The class still keeps three fifths of a burst out of the DAG, so it is not void. The lower limit leaves an honest node about 80 events for headers per round, and cannot express the load test of 3 events per second. Both stay as they were.
+
+## Flooders that stayed below the budget
+
+The runs of this section have 112 real full nodes on 6 cores, of which 37 run `repeat_messages` on the same cores, with `--scale 64`, `GOMAXPROCS=1` and publishes 1.5 to 4.5 s before the deadline.
+The host withheld about a quarter of the CPU time. Each row is one run of two rounds.
+
+| Code | Period | Sync times, s | Lost of 150 | Pairs of an honest node and a flooder with a suspension, of 2,775 |
+|---|---|---|---|---|
+| No flood | 40 s | 14.9, 14 | 0 of 224 | |
+| Before | 40 s | 48, 50 | 16 | 10 of 37 at the one node that was read |
+| Too many calls are an offence, and a refused peer does not redial | 40 s | 80, 29 | 6 | 1,325 |
+| **And 4 KiB/s and 256 KiB of free redundant gossip, instead of 64 KiB/s and 1 MiB** | 2 min | 16.3, 17 | 0 | 2,775, and no honest node |
+
+The last row has the period of the target, which also gives the nodes more time to find the flooders and delays their release from 25 to 65 s. So it overstates the gain of the budget alone. None of these runs
+has the [postponed deadline](bugs/bug-headers-late-on-saturated-hosts.md#fix).
+
+**Where the time went.** The flooders took 37% of the CPU time, and an honest node 2.7 to 3.3 s per round instead of 1.0 to 1.3 s. Its profile was flat: sockets 20%, allocation 12%, TLS handshakes 9%, decoding gossip 4%, and
+explanations 4 to 8%. It received 32 MB of control traffic instead of 0.8 MB.
+
+**The cause** was that each of n full nodes gave a flooder the free budget. Together that was more than the flooder's uplink, so one that rotated through its neighbours was rarely suspended, and never by all.
+Now every visit ends in a suspension. The 37 flooders were cut off after 110 s, which is their rate of rotation, and in round 2 an honest node received 0.8 MB again.
+
+**Wrong guess:** that the calls dominate, because the adversary issues 64 per second and neighbour. The 16 slots for calls and its own full uplink let far fewer through, and counting them changed little.
+The rule stays, because it bounds the work of a flooder that sends only calls. It is safe because a correct node now paces its queries.
+
+**Rejected:** treating a message that repeats an item as invalid. It would end this adversary at its first message, and no flooder that sends distinct old items.
+
+**Explanations were an amplifier.** One call decodes all refusals of the round on the event loop, and cost as much as one signature. It is now charged by its time.
+
+**A smaller budget must still cover reconnections.** At 16 KiB per hello, a node that restarted 116 times in one round was suspended. The first hello of a link is now free.
+
+## Event floods
+
+The admission limit only slowed an event flood down. Honest events cite the flood and wait for its admission, the round stalls, and the stall raises the rate: 8,500 to 10,000 events entered each DAG of 112 nodes.
+A node now suspends a neighbour whose own chain is longer than a correct one can be, and discards its unverified events.
+
+76 simulated full nodes at `cpu_speed = 0.03`, of which 25 run `event_flood`, one seed. Round 1 has the burst. Without a flood, round 1 takes 5.1 s.
+
+| Code | Sync times, s | Events |
+|---|---|---|
+| Before | 11.7, 10.5, 11.2 | 4,944; 1,677; 4,970 |
+| A lead of over 192 events is an offence | 6.8, 7.8, 5.7 | 3,189; 533; 391 |
+
+That version also kept a correct node from carrying headers beyond a lead of 64, so that faulty labs could not frame it. But a node that gets all headers must keep carrying them. So the **final rule** allows a lead of 160 events,
+plus one per known header or evidence. It was not timed again.
+
+**Limit.** A flooder that stays within that lead keeps its links, and only the admission limit applies. With 600 labs that covers a whole burst once most headers are known.
+Real runs of this rule had under 2 of their 6 cores, and took 51 and 44 s with 76 nodes, without a lost update.

@@ -1,6 +1,6 @@
 # Floods on saturated cores cost updates and time
 
-Status: open
+Status: open for the time of a round under `fork_bomb` and a first `event_flood`; fixed for `repeat_messages`
 
 - **Found by:** the runs of [every adversary](../every-adversary.md#150-real-processes) on 150 real processes.
 - **How it shows:** 150 real full nodes ran on 8 cores of a shared machine, with `--scale 64` and the [rules for saturated CPUs](bug-saturated-cpus-empty-a-round.md).
@@ -61,3 +61,16 @@ handshakes, calls and reads, and whose attackers use half of all CPU time. Under
 
 Flooders now [lose their links and calls](../flooders.md), also in the following rounds. If they have cores of their own, the third round took 13 instead of 36 s. The bug stays open: the first rounds still lose headers that are
 published in the last seconds, and flooders on the honest nodes' own cores held a round for 84 s.
+
+## Lost updates, and flooders below the budget
+
+The updates were lost before their headers existed. In the first traced run, all 16 lost ones were refused as late by their own node or signed within 0.1 s of the first deadline or after it, although their labs were due to publish
+at least 1.5 s before it. A saturated node now [postpones its deadline](bug-headers-late-on-saturated-hosts.md#fix).
+
+Most flooders were never suspended, because [each node's free budget](../flooders.md#flooders-that-stayed-below-the-budget) was too large. With 37 of 112 nodes running `repeat_messages` on 6 cores, two rounds now took 16 and 17 s
+and lost no update, against 14 to 15 s without a flood. An [event flood](../flooders.md#event-floods) now leads to a suspension too.
+
+`fork_bomb` and `frame` were not measured again, and `TestFloodOnSaturatedCoresBreaksNoPromise` was not run: the host withheld over half of the CPU time. On what remained, about 2 cores for 112 nodes,
+`event_flood` without the suspension and `fork_bomb` each still had a round in which one honest lab did not publish in time.
+
+The further tests are `TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines`, `TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind` and `TestOffendersAreSuspendedInLaterRounds`.

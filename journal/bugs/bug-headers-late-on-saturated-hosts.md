@@ -1,6 +1,6 @@
 # On saturated hosts, updates that are published just before the deadline are missing
 
-Status: open
+Status: fixed
 
 **Found by** a model-run test of [150 real processes](../every-adversary.md#150-real-processes).
 
@@ -29,6 +29,16 @@ Near the deadline a header is now also [pushed over two hops, without waiting fo
 A lab whose update was `missing` or `rejected` now doubles its lead for 8 rounds. That replaces the lead for the peak lag. With 43 labs that follow the advice at `cpu_speed = 0.002`, both rules lost none of 516 updates on three seeds.
 At 0.001, below the resource floor, both lose updates.
 
-**Open.** A header that takes longer cannot be told from a late one. The expected failure is of labs that ignore the advice.
+## Fix
 
-**Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadUpToHalfAPeriod`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.
+A header that takes long cannot be told from a late one, so only a later deadline saves it. A full node whose lag exceeds 30 ms postpones its deadline by 150 times the excess, up to a fifth of the grace period.
+It accepts its own lab's update until then: on real processes, most of the delay preceded the signature. The postponement follows the lag, so it ends early once the network has drained.
+
+**Cost.** On saturated CPUs a late update can count for up to 9 s longer, and a round with an absent lab takes that much longer. No key is revealed before the closing, so a late lab learns nothing from the wait.
+The history checker still measures the 60 s and the timely updates from the timer.
+
+**Limit.** The deadline events of f+1 nodes end the wait, so it does not help a lab whose host alone is saturated. That lab doubles its lead. On real processes, the deadlines moved by 2 to 5 s in the median;
+with about 50 nodes per core, one of 75 labs still missed one.
+
+**Tests.** `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and failed before. `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadUpToHalfAPeriod` cover the earlier changes.
+`TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` has 42 real nodes per core, and runs on request.

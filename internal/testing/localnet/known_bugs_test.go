@@ -13,17 +13,15 @@ import (
 // The nodes saturate the machine while they publish (journal/bugs/bug-headers-late-on-saturated-hosts.md).
 func TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, `lost the timely updates of labs`, func(t *testing.T) {
-		t.Setenv("GOMAXPROCS", "1")
-		report := runAndCheck(t.Context(), t, parseOptions(t, fmt.Sprintf(`
+	t.Setenv("GOMAXPROCS", "1")
+	report := runAndCheck(t.Context(), t, parseOptions(t, fmt.Sprintf(`
 			labs = %d
 			rounds = 1
 			genesis = {round_period = "90s", link_mbit = 16}
 			model = {parameters = 625_000, trainer = "synthetic"}
 			link = [{upload_mbit = 16, download_mbit = 16, round_trip = "200ms"}]
 			publish = [{before_deadline = "4500ms", median = "1500ms", sigma = 0.4, max = "3s"}, {nodes = "0", skip = true}]`, min(42*runtime.NumCPU(), 400))))
-		requireNoLostUpdate(t, report)
-	})
+	requireNoLostUpdate(t, report)
 }
 
 func requireNoLostUpdate(t *testing.T, report *history.Report) {
