@@ -98,3 +98,27 @@ no deadline events, closed notes or keys. A profile of 200 nodes after round 1 i
 about 3 µs per signature and so a sixth of the CPU time. It would be cryptographic code of our own, for some CPUs.
 
 The simulator cannot tune these rules: the lag comes from processes that share cores, which it does not model.
+
+## Messages and the collector
+
+The host withheld 50 to 65% of the CPU time during these runs, which roughly doubled every process's CPU time. A trace of 100 nodes with tiny updates had, per node and round, at least 720 gossip messages, of which
+305 carried an event, and 270 messages of dispersal. The kernel took 39% of the busy samples, and the runtime's monitor thread with its context switches about a third of that.
+
+Three networks of 50 nodes ran at once on 6 cores, each with one change, for four rounds after the first. Each row is one run, so a difference below about 10% may be noise.
+
+| Change | Median CPU seconds per round, without; with | Kept |
+|---|---|---|
+| `GOGC` 250 instead of 100 for small models, and no heap sampling | 0.66; 0.60, for 7 MB more RSS | Yes |
+| The WAL writes unsynced records only at a sync or at 64 KiB | 0.66; 0.69 | No |
+| The lag lengthens the tick 8 times instead of 3, and the steps of dispersal too | 0.47; 0.43 | Yes |
+| Under overload, key announcements wait for other output, and all announcements are rarer | 0.47; 0.42 | Yes |
+
+**The gains did not add up.** `scenarios/agreement/600.toml` with 100 nodes on 6 cores, three alternating runs each. The later version also has a smaller audit and other changes.
+
+| Version | CPU seconds in round 2 | Sync time, s | CPU seconds of the whole run | RSS |
+|---|---|---|---|---|
+| 0.4.0 | 0.62, 0.63, 0.60 | 8.4, 10.6, 8.5 | 123, 127, 127 | 40 MB |
+| With the three changes | 0.60, 0.57, 0.59 | 9.4, 9.5, 10.9 | 111, 110, 125 | 51 MB |
+
+That is 5% less CPU time in round 2, and no shorter sync time. Halving it needs fewer messages by design, such as chunks that are pushed to their planned holders. Clock samples already use existing links.
+TLS handshakes were 10% of a profile that includes the start; their share in later rounds was not measured.

@@ -28,3 +28,15 @@ index and the archive's segment indexes, by about 50 bytes per round together. N
 **Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s.
 `TestMemoryDoesNotGrowWithDrawnHolders` is expected to fail, and runs on request with `-timeout 90m`. It allows 0.5 kB per round from rounds 1,233-1,432 to 1,833-2,032, where the
 [measured RSS](../measurements-0.3.0.md#long-runs-and-joining) rose from 44.0-44.5 to 44.9-45.8 MB. It has not been run, because it takes about 40 minutes.
+
+## Exact heap profiles
+
+Real nodes ran in virtual time, with the exact audit, a change of the config every 100 rounds, and a heap sample per 1 or 4 KiB. The figures are live bytes per node and round, without the in-memory disks' contents.
+
+| Network | Rounds | Total | Permanent | Bounded |
+|---|---|---|---|---|
+| 6 labs, 4 full nodes | 300 to 1,100 | 72 | Replay index 32, archive index 17, configs 24 | |
+| 16 full nodes, with settings for a drawn ring | 50 to 150 | 2,700 | Replay index 100, configs about 100 | Grown byte buffers 1,150, views of the last 16 rounds 1,150, 256 timelines 540 |
+
+So no leak shows. What stays is 8 bytes per accepted update at a full node, the archive's index and the configs: about 0.4 kB per round for the 28 labs of the scenario, by arithmetic. RSS is a multiple of that, by `GOGC`.
+These runs had no restarts, and do not explain the rest of the 2 kB. The bug stays open until the long test has run.
