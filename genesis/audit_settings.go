@@ -2,12 +2,11 @@ package genesis
 
 // AuditSettings configures the update audit. docs/protocol.md defines the checks.
 type AuditSettings struct {
-	// SketchRounds is the number of rounds for which a node keeps the sketches of updates.
+	// SketchRounds and ConflictCheck have no effect. Texts of every protocol version may have their keys.
 	SketchRounds int `toml:"sketch_rounds" json:"sketch_rounds"`
-	// BehaviorChecks enables the checks that ask whether an update looks like training, and the labs' scores of each other.
+	// BehaviorChecks enables the labs' scores of each other.
 	BehaviorChecks bool `toml:"behavior_checks" json:"behavior_checks"`
-	// ConflictCheck enables the one among them that excludes a group of labs whose data contradicts the others'.
-	ConflictCheck bool `toml:"conflict_check" json:"conflict_check"`
+	ConflictCheck  bool `toml:"conflict_check" json:"conflict_check"`
 	Version1Thresholds
 }
 

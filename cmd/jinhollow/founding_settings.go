@@ -9,9 +9,9 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// journal/fragment-training.md has the measurements behind these.
+// journal/fragment-formats.md and fragment-training.md have the reasons for these.
 const (
-	// maxChosenFragmentParameters keeps a node's memory near 10 GB.
+	// maxChosenFragmentParameters keeps the memory of a node below 13 GB.
 	maxChosenFragmentParameters = 1_250_000_000
 	// minSplitParameters is the size of a model or fragment up to which slow links lengthen the period instead of splitting it.
 	minSplitParameters = 1 << 27
