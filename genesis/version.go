@@ -62,6 +62,8 @@ const (
 	RuleStandings Rule = 5
 	// RuleFragments adds fragment_count and result_bits.
 	RuleFragments Rule = 5
+	// RuleAnyHolders makes any f+1 creators enough for a stripe of a fixed ring.
+	RuleAnyHolders Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.

@@ -56,11 +56,11 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 		remaining[next.creator] = slices.DeleteFunc(remaining[next.creator], func(stripe int) bool { return stripe == shortest })
 	}
 	l.setOrders(orders)
-	l.faultyLoad = l.computeLoadWithoutFastest()
+	l.faultyLoad = l.LimitSubstitutes().ComputeLoadWithoutFastest()
 }
 
-// computeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the f largest capacities fail.
-func (l *Layout) computeLoadWithoutFastest() float64 {
+// ComputeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the f largest capacities fail. Equal ones are adjacent.
+func (l *Layout) ComputeLoadWithoutFastest() float64 {
 	byCapacity := slices.SortedStableFunc(slices.Values(l.ring), func(a, b genesis.Creator) int { return cmp.Compare(l.capacities[b], l.capacities[a]) })
 	indexes, faultBound := invertPermutation(byCapacity), (l.GetNodeCount()-1)/3
 	active, _ := l.FindHolders(func(_ int, creator genesis.Creator) bool { return indexes[creator] < faultBound })

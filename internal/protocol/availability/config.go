@@ -65,7 +65,10 @@ func isDrawingCheaper(config *genesis.Config, stripeCount int) bool {
 func NewLayout(config *genesis.Config) *Layout {
 	// The votes in a WAL of version 1 depend on its thresholds.
 	isSampled := config.Settings.HolderSampling && !config.Settings.Has(genesis.RuleSeed)
-	layout := New(Parameters{Seed: config.NetworkID, NodeCount: len(config.FullNodes), StripeCount: GetStripeCount(config), IsSampled: isSampled})
+	layout := New(Parameters{
+		Seed: config.NetworkID, NodeCount: len(config.FullNodes), StripeCount: GetStripeCount(config), IsSampled: isSampled,
+		AcceptsAnyHolders: config.Settings.Has(genesis.RuleAnyHolders),
+	})
 	capacities := listCapacities(config, config)
 	layout.capacities, layout.faultyLoad = capacities, float64(layout.countFaultyStripes())/slices.Min(capacities)
 	if config.Settings.Has(genesis.RuleCapacities) && layout.GetStripeCount() > 1 && slices.Min(capacities) < slices.Max(capacities) {

@@ -29,6 +29,8 @@ type Parameters struct {
 	NodeCount   int      // number of full nodes, n
 	StripeCount int      // 1 to MaxStripeCount; 1 is a flood
 	IsSampled   bool     // holder_sampling of protocol version 1, which lowers the thresholds
+	// AcceptsAnyHolders is genesis.RuleAnyHolders. Without it, more than 2f+1 ranks need their majority.
+	AcceptsAnyHolders bool
 }
 
 // Layout is the immutable assignment of stripes to holders. It is safe for concurrent use.
@@ -39,6 +41,8 @@ type Layout struct {
 	ranks      [][]int // by stripe: creator by rank, and the inverse
 	thresholds []int   // indexed by depth, 0 to n
 	minDepth   int
+	// maxSubstituteDepth bounds the ranks to which FindHolders moves stripes.
+	maxSubstituteDepth int
 	// exemptCount creators are at the end of every order. It is 0 on a fixed ring.
 	exemptCount                  int
 	auditStripes, primaryStripes []StripeSet // by creator
@@ -54,7 +58,7 @@ func New(parameters Parameters) *Layout {
 	ring := sortCreators(parameters.NodeCount, func(creator genesis.Creator) signing.Hash {
 		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
 	})
-	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount, isSampled: parameters.IsSampled})
+	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount, isSampled: parameters.IsSampled, acceptsAnyHolders: parameters.AcceptsAnyHolders})
 	layout.auditStripes, layout.capacities = slices.Clone(layout.primaryStripes), slices.Repeat([]float64{1}, len(ring))
 	return layout
 }
@@ -66,7 +70,9 @@ func newLayout(ring, exempt []genesis.Creator, key thresholdKey) *Layout {
 	}
 	key.exemptCount = len(exempt)
 	layout := &Layout{ring: ring, positions: invertPermutation(ring), thresholds: getThresholds(key), exemptCount: len(exempt)}
-	layout.minDepth = findMinDepth(layout.thresholds)
+	if layout.minDepth, layout.maxSubstituteDepth = findMinDepth(layout.thresholds), 2*((len(ring)-1)/3)+1; key.acceptsAnyHolders {
+		layout.maxSubstituteDepth = len(ring)
+	}
 	var regular, last []genesis.Creator
 	for _, creator := range ring {
 		if slices.Contains(exempt, creator) {

@@ -18,7 +18,7 @@ type holderPlan struct {
 
 // FindHolders returns the stripes of each creator that are needed without the failed ones, and the largest depth that the failures
 // alone take. Failures are never spread evenly, so stripes then move from the busiest substitutes to less busy creators, within twice
-// that depth and the first 2f+1. A stripe for which too many have failed keeps its primary holders.
+// that depth and the ranks that need no higher threshold. A stripe for which too many have failed keeps its primary holders.
 func (l *Layout) FindHolders(hasFailed func(stripe int, creator genesis.Creator) bool) (active []StripeSet, maxDepth int) {
 	plan := holderPlan{Layout: l, hasFailed: hasFailed, active: slices.Clone(l.primaryStripes), depthLimit: l.GetNodeCount()}
 	// No substitute needs to be less busy than the busiest primary holder.
@@ -31,7 +31,7 @@ func (l *Layout) FindHolders(hasFailed func(stripe int, creator genesis.Creator)
 			}
 		}
 	}
-	plan.depthLimit = max(maxDepth, min(2*maxDepth, 2*((l.GetNodeCount()-1)/3)+1))
+	plan.depthLimit = max(maxDepth, min(2*maxDepth, l.maxSubstituteDepth))
 	for lowestMaxLoad, isMoved := math.Inf(1), true; isMoved; {
 		maxLoad := minLoad
 		for index, stripes := range plan.active {
@@ -57,6 +57,13 @@ func (l *Layout) FindHolders(hasFailed func(stripe int, creator genesis.Creator)
 		}
 	}
 	return active, maxDepth
+}
+
+// LimitSubstitutes returns a copy of l whose FindHolders stays within the first 2f+1 ranks, which can fetch their stripes in advance.
+func (l *Layout) LimitSubstitutes() *Layout {
+	limited := *l
+	limited.maxSubstituteDepth = 2*((l.GetNodeCount()-1)/3) + 1
+	return &limited
 }
 
 func (p *holderPlan) getMovable(creator genesis.Creator) StripeSet {

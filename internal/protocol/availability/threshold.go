@@ -16,8 +16,8 @@ type thresholdKey struct {
 	nodeCount, stripeCount, securityBits, exemptCount int
 	// isVersion2 selects the looser bound of protocol version 2.
 	isVersion2 bool
-	// isSampled is Parameters.IsSampled.
-	isSampled bool
+	// isSampled and acceptsAnyHolders are those of Parameters.
+	isSampled, acceptsAnyHolders bool
 }
 
 // getInverseProbability returns the inverse of the probability with which the first depth holders of one stripe may include at
@@ -63,6 +63,8 @@ func computeThresholds(key thresholdKey) []int {
 		thresholds[depth] = max(faultBound+1, depth/2+1)
 		if key.stripeCount == 1 && depth < key.nodeCount {
 			thresholds[depth] = key.nodeCount + 1
+		} else if key.stripeCount > 1 && key.acceptsAnyHolders {
+			thresholds[depth] = faultBound + 1
 		}
 	}
 	if (key.securityBits > 0 || key.isSampled) && key.stripeCount > 1 {

@@ -18,6 +18,8 @@ const (
 	// substitutes for at most that share of a stripe's pieces whose holders do not lag, because those holders are probably still
 	// downloading.
 	busyDivisor = 32
+	// substitutionLinkShare is the share of the link rate at which substitutes download while all holders are busy.
+	substitutionLinkShare = 0.9
 	// After maxDoublingCount doublings, half of the replication factor exceeds the number of full nodes.
 	maxDoublingCount = 6
 )
@@ -86,13 +88,22 @@ func (h *holders) initializeHolders() {
 		endorsedCounts: make([]endorsedCount, nodeCount), holderTimeout: h.timing.HolderTimeout(),
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
-	if h.estimateTransferTime((h.Layout.GetFaultyLoad()-h.Layout.GetPrimaryLoad())/reliableLinkShare) > h.timing.MaxSubstitutionTime() {
+	if h.needsSparePieces() {
+		h.Layout = h.Layout.LimitSubstitutes()
 		h.spareChunks = h.getChunks(h.Layout.GetActiveStripes(h.creator, h.Layout.GetFaultyDepth())) &^ h.primaryChunks &^ h.auditChunks
 	}
 	h.planActiveStripes()
 	for _, stripe := range h.Layout.SortByRank(h.Layout.GetStripes(), h.creator) {
 		h.chunksByRank = append(h.chunksByRank, h.Geometry.GetPieceChunks(stripe))
 	}
+}
+
+// needsSparePieces reports whether the substitutes for f holders could not fetch their stripes within the grace period.
+func (h *holders) needsSparePieces() bool {
+	isLate := func(load float64) bool {
+		return h.estimateTransferTime((load-h.Layout.GetPrimaryLoad())/substitutionLinkShare) > h.timing.MaxSubstitutionTime()
+	}
+	return isLate(h.Layout.GetFaultyLoad()) && (h.Layout.IsDrawn() || isLate(h.Layout.ComputeLoadWithoutFastest()))
 }
 
 // GetActiveStripes returns the stripes of which a full node fetches every update.
