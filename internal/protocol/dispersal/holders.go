@@ -18,8 +18,6 @@ const (
 	// substitutes for at most that share of a stripe's pieces whose holders do not lag, because those holders are probably still
 	// downloading.
 	busyDivisor = 32
-	// substitutionLinkShare is the share of the link rate at which substitutes download while all holders are busy.
-	substitutionLinkShare = 0.9
 	// After maxDoublingCount doublings, half of the replication factor exceeds the number of full nodes.
 	maxDoublingCount = 6
 )
@@ -101,7 +99,7 @@ func (h *holders) initializeHolders() {
 // needsSparePieces reports whether the substitutes for f holders could not fetch their stripes within the grace period.
 func (h *holders) needsSparePieces() bool {
 	isLate := func(load float64) bool {
-		return h.estimateTransferTime((load-h.Layout.GetPrimaryLoad())/substitutionLinkShare) > h.timing.MaxSubstitutionTime()
+		return h.estimateTransferTime((load-h.Layout.GetPrimaryLoad())/reliableLinkShare) > h.timing.MaxSubstitutionTime()
 	}
 	return isLate(h.Layout.GetFaultyLoad()) && (h.Layout.IsDrawn() || isLate(h.Layout.ComputeLoadWithoutFastest()))
 }

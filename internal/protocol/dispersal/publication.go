@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -16,8 +15,6 @@ type publisher struct {
 	*roundState
 	// publication is nil until Release.
 	publication *publication
-	// reportCounts holds the number of neighbours that have reported each full node as a failed holder.
-	reportCounts map[genesis.Participant]int
 }
 
 type uploadState uint8

@@ -182,7 +182,7 @@ func (pub *publisher) receiveFailedHolders(reporter *peer, bitmap []byte) error 
 	}
 	for slot := range failed.Without(reporter.reportedHolders).All() {
 		reporter.reportedHolders.Add(slot)
-		pub.reportCounts[genesis.Participant(slot)]++
+		pub.reportCounts[slot]++
 		if p := pub.findPeer(genesis.Participant(slot)); p != nil && pub.isUploading() && pub.isDistrusted(p) {
 			pub.withdrawFirstCopies(p, ^p.sentOwn)
 		}
@@ -192,8 +192,8 @@ func (pub *publisher) receiveFailedHolders(reporter *peer, bitmap []byte) error 
 
 // isDistrusted reports whether f+1 nodes, or most of the lab's possible neighbours, have reported p as a failed holder. With a lower
 // threshold, false reports would direct the upload to the faulty nodes (journal/withholding-receivers.md).
-func (pub *publisher) isDistrusted(p *peer) bool {
-	return pub.reportCounts[p.id] > min(pub.Config.FaultBound(), (len(pub.machine.base)+maxTemporaryNeighbors)/2)
+func (r *roundState) isDistrusted(p *peer) bool {
+	return r.reportCounts[p.id] > min(r.Config.FaultBound(), (len(r.machine.base)+maxTemporaryNeighbors)/2)
 }
 
 // withdrawFirstCopies ends the assignment to p of those of chunks that are unacknowledged.

@@ -144,6 +144,8 @@ type roundState struct {
 	// peers holds the connected ones of peersByID.
 	peers, fullPeers []*peer
 	peersByID        []*peer
+	// reportCounts holds the number of neighbours that have reported each participant as a failed holder.
+	reportCounts []int
 
 	openedAt time.Duration
 	closedAt machine.Deadline
@@ -163,10 +165,10 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.roundState = roundState{
 		RoundOptions: options, machine: m, ready: &m.ready, timing: options.Tuning.GetSchedule(options.Config, options.PeriodState), openedAt: now,
 		entries: make([]entry, memberCount), peersByID: make([]*peer, memberCount),
-		order: listUpdateOrder(options.Config, options.Round), lastStep: now,
+		order: listUpdateOrder(options.Config, options.Round), lastStep: now, reportCounts: make([]int, memberCount),
 	}
 	state := &r.roundState
-	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state, reportCounts: map[genesis.Participant]int{}}, &advisor{roundState: state}
+	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
 	r.downloads = &downloads{roundState: state, holders: r.holders}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
 	r.uploads.window = sendWindow{roundState: state, publisher: r.publisher}

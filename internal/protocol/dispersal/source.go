@@ -268,7 +268,7 @@ func (d *downloads) reportFailedHolders() {
 	if bitmap := failed.AppendBitmap(nil, len(d.entries)); !failed.IsEmpty() && !slices.Equal(bitmap, d.failedHolders) {
 		d.failedHolders = bitmap
 		for _, p := range d.peers {
-			if p.isOpen && (d.entries[p.id].state == stateUnknown || d.missing[p.id] != 0) {
+			if p.isOpen && (p.isFull || d.entries[p.id].state == stateUnknown || d.missing[p.id] != 0) {
 				p.outbox.FailedHolders = bitmap
 			}
 		}
