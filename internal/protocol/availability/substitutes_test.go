@@ -42,6 +42,18 @@ func TestSubstitutesOfAFixedRingAreBalanced(t *testing.T) {
 	t.Log(loads)
 }
 
+func TestSubstitutesForAdjacentHoldersAreBalancedIfAnyHoldersAreEnough(t *testing.T) {
+	layout := New(Parameters{NodeCount: 45, StripeCount: 30, AcceptsAnyHolders: true})
+	if load, limited := layout.ComputeLoadWithoutFastest(), layout.LimitSubstitutes().ComputeLoadWithoutFastest(); load != 15 || limited < 17 {
+		t.Errorf("the busiest node holds %v stripes, and %v within 2f+1 ranks, expected 15 and at least 17", load, limited)
+	}
+	for count, expected := range map[int]bool{14: false, 15: true} {
+		if _, isEnough := layout.FindSufficientDepth(0, func(creator genesis.Creator) bool { return layout.GetRank(0, creator) >= 45-count }); isEnough != expected {
+			t.Errorf("isEnough is %t for the last %d ranks", isEnough, count)
+		}
+	}
+}
+
 // The remaining nodes need 5.2 stripes on average at 600, and 16 at 150. With orders along the ring, the medians are 7 and 19.
 func TestSubstitutesOfADrawnRingAreBalanced(t *testing.T) {
 	for nodeCount, expected := range map[int]int{600: 6, 150: 17} {

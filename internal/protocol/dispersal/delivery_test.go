@@ -103,6 +103,23 @@ func TestProgressAtAHolderThatDeliversNothingDoesNotCount(t *testing.T) {
 	f.requireUnavailable(lightLab)
 }
 
+// The fixture has f = 5.
+func TestProgressAtAHolderThatOverFNeighborsReportAsFailedDoesNotCount(t *testing.T) {
+	f, peer := newHolder(t)
+	failed := lattice.NewBits(labCount)
+	failed.Add(lattice.Slot(peer))
+	for position := range 6 {
+		f.connect(f.getPeerAt(position))
+		f.receive(f.getPeerAt(position), Message{FailedHolders: failed.AppendBitmap(nil, labCount)})
+	}
+	f.closeRound(lightLab)
+	for range 8 {
+		f.receiveProgress(peer, lightLab)
+		f.advance(time.Second)
+	}
+	f.requireUnavailable(lightLab)
+}
+
 func TestProgressOfUnresolvedUpdatesReachesTheFullNeighborsOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.connect(lightLab)

@@ -108,6 +108,23 @@ func TestLabSuppliesOnlyWhatNoHolderOffersOrDelivers(t *testing.T) {
 	f.requireStored(lightLab, primaryChunks)
 }
 
+// The holders' uplinks may then be the limit, and a light node's has no other use.
+func TestLightNodeSuppliesWhatHoldersOfferWhileTheLinkIsFarBelowItsCapacity(t *testing.T) {
+	for linkMbit, expectsRequests := range map[float64]bool{1000: false, 100: true} {
+		f, peer := newHolder(t)
+		f.connect(lightLab)
+		f.addHeaders(lightLab)
+		f.announce(peer, 0x8000, lightLab)
+		f.advance(100*millisecond, peer)
+		f.applyLinkRate(linkMbit)
+		f.announce(peer, allChunks, lightLab)
+		f.announce(lightLab, allChunks, lightLab)
+		if f.advance(300 * millisecond); len(f.requests[lightLab]) > 0 != expectsRequests {
+			t.Errorf("at %v Mbit/s the requests to the lab are %v", linkMbit, f.requests[lightLab])
+		}
+	}
+}
+
 func TestEachChunkIsRequestedOnceAndFromAHolder(t *testing.T) {
 	f, peer := newHolder(t)
 	f.connect(lightLab)

@@ -19,6 +19,7 @@ var mutants = [][4]string{
 	{"further copies go to all holders at once", "upload.go", "u.publisher.reserveChunk(now, p, chunk)", ""},
 	{"idle neighbours do not regain their offers", "publication.go", "; pub.isIdle(now, p) {", "; false {"},
 	{"silent holders keep their requests", "source.go", "p.lastMessageAt < silentSince", "false"},
+	{"distrusted holders report progress", "delivery.go", " && !w.isDistrusted(p)", ""},
 	{"no relay of unoffered pieces", "holders.go", "unendorsed&^reach&^e.stored", "0"},
 	{"no relay of first copies", "download.go", "d.holders.relayed[p.id] |= relayed", ""},
 	{"unbounded relay", "download.go", "d.relayedCount += relayed.Count()", ""},
