@@ -14,10 +14,10 @@ with the background thread. Its rules could be tested only on real nodes, by ove
 | `synchronizer.py` | The transfers, in its own thread | A `Submission` |
 | `leader.py` | Connects those to the clock and the buffers | |
 
-The weight state compares a base with its own previous one, so it also fits a fragment that only every F-th round carries: one instance per fragment.
+[Fragments](client-fragments.md) made the weight state a list, and moved the buffers to the ranks.
 
 **One view instead of a queue of events.** A queue would keep every downloaded model alive while a loop takes no step. The synchronizer
-instead replaces one frozen `NodeView`. One lock remains, with which `close()` keeps a download from overwriting the base in place.
+instead replaces one frozen `NodeView`.
 
 ## Short updates
 

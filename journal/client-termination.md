@@ -18,7 +18,7 @@ The ranks agree on the signal with the message that already carries their errors
 
 - **A forked worker inherits the descriptor and the handler.** `Pool.terminate` would not stop it, and its signal would stop the parent. Both are reset after a fork.
 - **A loop may take no step for minutes.** The handler that stands in for the default action repeats the signal after 3 s, and then raises. A sharded model
-  was exempt at first, which would have left such a process deaf to SIGTERM; it now has 25 s. A first value of 5 s left too little of the 10 s for the interpreter's exit on a busy machine.
+  was exempt at first, which would have left such a process deaf to SIGTERM; then it had 25 s, and now each rank takes its snapshot alone. A first value of 5 s left too little of the 10 s for the interpreter's exit on a busy machine.
 - **Lightning 2.6 broadcasts inside its own handler.** With two ranks the test hung. The callback removes that part of Lightning's handler, and sets its flag at a batch's end.
   Waits on the control group also let handlers run, which `Work.wait` does not.
 - **A handler that raises leaves the ranks anywhere,** so they cannot close together. Rank 0 publishes alone if it holds the whole model.
@@ -33,4 +33,4 @@ An exception was injected at each of 844 lines of a step, as a handler with `sys
 - **A main thread in native code runs no Python handler,** so the handler that stood in for the default action made a hung collective operation deaf to SIGTERM. A watchdog thread
   now reads the descriptor, publishes, and calls `os._exit`. It first stops the main thread in a SIGURG handler, in case that returns meanwhile. Repeating SIGTERM would run the program's handler twice.
 - **Raising in a program that has its own handler** could destroy the checkpoint that it is writing. So that is done only inside `evaluate`, and a main thread that answers SIGURG is otherwise left alone.
-- **Inside a load** the exception still costs the overlapped steps: the rebase is in place and cannot be repeated, and only replacing the program's handler could defer it.
+- **Inside a load** the exception cost the overlapped steps, because a rebase in place cannot be repeated. It is now [resumed by blocks](client-fragments.md).

@@ -1,33 +1,34 @@
 """Measure what the client adds to the training of a Llama.
 
 `step` trains on 8,192 tokens per step, alternately without and with a Lab, through four real nodes. The other three labs
-send prepared updates. `scaling` needs no node: it times each operation of the client on models of several sizes.
+send prepared updates. `round` needs no node: it gives the time for which a round with overlap blocks the loop, and the host
+memory that the client adds. Under torchrun it shards the model with FSDP2.
 """
 
 import argparse
 import copy
-import io
 import logging
+import os
 import statistics
 import sys
 import tempfile
 import time
-from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
-from unittest import mock
 
 import safetensors.torch
 import torch
 from localnet import build_binary, run_localnet
 from measure_large_model import SIZES, create_model
+from synthetic_node import SyntheticClient, read_memory_bytes, reset_peak_memory, run_overlapped_round
+from torch import distributed
+from torch.distributed import fsdp
+from torch.distributed.device_mesh import init_device_mesh
 
 import jinhollow
-from jinhollow.exchange import Load, ModelOptions, WeightExchange
-from jinhollow.optimizers import Optimizers
-from jinhollow.replicas import Replicas
 
 BATCH_SHAPE = (8, 1024)
 REPEAT_COUNT = 3
@@ -56,12 +57,6 @@ class Samples:
             median, minimum, maximum = (1e3 * select(seconds) for select in (statistics.median, min, max))
             per_parameter = 1e6 * median / parameter_count
             print(f"  {label}: {median:.2f} ms ({minimum:.2f} to {maximum:.2f}), {per_parameter:.4f} ns per parameter")
-
-
-class ZeroStream(io.BufferedIOBase):
-    def readinto(self, buffer: Any) -> int:
-        buffer[:] = bytes(len(buffer))
-        return len(buffer)
 
 
 def run_steps(model: Any, optimizer: torch.optim.Optimizer, step_count: int) -> None:
@@ -110,47 +105,55 @@ def measure_step(size: str, device: str, dtype: torch.dtype) -> None:
     )
 
 
-def measure_operations(size: str, device: str, dtype: torch.dtype) -> None:
+def measure_round(size: str, device: str, dtype: torch.dtype, fragment_count: int, clock: Callable[[], float]) -> None:
     with torch.device("meta"):
         model = create_model(size).to(dtype)
+    count, rank = model.num_parameters(), distributed.get_rank() if distributed.is_initialized() else 0
+    if distributed.is_initialized():
+        fsdp.fully_shard(model, mesh=init_device_mesh(device, (distributed.get_world_size(),)))
     for parameter in model.to_empty(device=device).parameters():
-        parameter.detach().fill_(0.5)
-    tensors = [{"name": name, "shape": list(tensor.shape)} for name, tensor in model.named_parameters()]
-    waiter = mock.Mock(retry_request=lambda _: {"model": {"tensors": tensors}, "round_period_seconds": 120})
-    optimizers, options = Optimizers(model, torch.optim.SGD(model.parameters())), ModelOptions((), {}, None, None, None)
-    exchange, samples = WeightExchange(optimizers, Replicas(model, None), waiter, print, options), Samples()
-    assert exchange.host
-    binding, snapshot, base = exchange.binding, exchange.host.snapshot, exchange.binding.allocate_base()
-    for index in range(REPEAT_COUNT + 1):
-        if index == 1:  # The first pass has touched all memory.
-            samples.seconds.clear()
-        with samples.measure_block("reading a model, in the background"):
-            binding.read_base(ZeroStream(), {tensor["name"]: tensor["shape"] for tensor in tensors}, base)
-        with samples.measure_block("snapshot"):
-            exchange.take_snapshot(base)
-        with samples.measure_block("computing an update, in the background"):
-            deque(binding.encode_update(base, snapshot, 1), maxlen=0)
-        load = Load(base, is_certified=False, origin=snapshot, backup=None, follows_refusal=False)
-        with samples.measure_block("load with overlap"), exchange.load_weights(1, load, is_new_round=True):
-            pass
-        with samples.measure_block("checks, per step", REPEAT_COUNT):
-            for _ in range(REPEAT_COUNT):
-                exchange.begin_step()
-                exchange.end_step(1)
-    samples.print_table(model.num_parameters())
+        parameter.grad = torch.ones_like(parameter.detach().zero_())
+    optimizer, samples = torch.optim.SGD(model.parameters(), lr=0.01), Samples()
+    for _ in range(REPEAT_COUNT + 1):
+        with samples.measure_block("optimizer.step() without Lab"):
+            optimizer.step()
+    client, start_bytes = None if rank else SyntheticClient(model, fragment_count), reset_peak_memory()
+    with samples.measure_block("creating the Lab"):
+        lab = jinhollow.Lab(model, optimizer, client=client, steps_per_round=6, overlap=True)
+    run_overlapped_round(lab, optimizer, client)  # Its first step copies the gradients of all fragments.
+    for _ in range(REPEAT_COUNT):
+        start_time = time.process_time() - time.thread_time()
+        first, *others, publishing, loading = run_overlapped_round(lab, optimizer, client, clock)
+        regular = statistics.median(others)
+        samples.seconds["optimizer.step() with Lab"].append(regular)
+        for label, seconds in {"probe": first, "snapshot": publishing, "load": loading}.items():
+            samples.seconds[f"blocked by the {label}"].append(seconds - regular)
+        samples.seconds["blocked per round"].append(first + publishing + loading - 3 * regular)
+        samples.seconds["CPU time of other threads"].append(time.process_time() - time.thread_time() - start_time)
+    lab.abort()
+    if not rank:
+        samples.print_table(count)
+    print(f"  rank {rank} adds {(read_memory_bytes() - start_bytes) / count:.3f} bytes of host memory per parameter")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("mode", choices=["step", "scaling"])
+    parser.add_argument("mode", choices=["step", "round"])
     parser.add_argument("sizes", nargs="+", choices=SIZES)
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32")
+    parser.add_argument("--fragment-count", type=int, default=1, help="for the mode round")
+    parser.add_argument("--cpu-time", action="store_true", help="count the loop's CPU time, as on a loaded host")
     arguments = parser.parse_args()
+    clock = time.thread_time if arguments.cpu_time else time.perf_counter
     logging.getLogger("jinhollow").addHandler(logging.NullHandler())
+    if "RANK" in os.environ:
+        distributed.init_process_group("gloo" if arguments.device == "cpu" else "nccl")
     for size in arguments.sizes:
-        measure = measure_step if arguments.mode == "step" else measure_operations
-        measure(size, arguments.device, getattr(torch, arguments.dtype))
+        if arguments.mode == "step":
+            measure_step(size, arguments.device, getattr(torch, arguments.dtype))
+        else:
+            measure_round(size, arguments.device, getattr(torch, arguments.dtype), arguments.fragment_count, clock)
 
 
 if __name__ == "__main__":

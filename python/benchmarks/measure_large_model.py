@@ -2,7 +2,7 @@
 
 Lab 0 trains in float32 on tiny batches. The other labs publish its update with noise, through the API. A node is killed
 and restarted after round 1, and another one serves several exports at once during round 3. The script fails unless all
-updates are accepted and all exports of a round are equal. Nodes 0 to 2 share the file of the initial model, and node 3
+updates are accepted and all exports of a round are equal. Nodes 0 to 2 share the files of the initial model, and node 3
 fetches it.
 """
 
@@ -10,7 +10,7 @@ import argparse
 import hashlib
 import json
 import os
-import re
+import shutil
 import subprocess
 import tempfile
 import threading
@@ -25,6 +25,7 @@ import numpy as np
 import torch
 import transformers
 from localnet import build_binary
+from synthetic_node import read_memory_bytes, reset_peak_memory
 
 import jinhollow
 from jinhollow.client import Body
@@ -47,10 +48,6 @@ def record_seconds(name: str) -> Iterator[None]:
     start_time = time.monotonic()
     yield
     record_value(f"{name}_seconds", time.monotonic() - start_time)
-
-
-def read_memory_bytes(pid: int, field: str = "VmHWM") -> int:
-    return 1024 * int(re.findall(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -86,23 +83,21 @@ class Network:
     def run_command(self, *arguments: str) -> str:
         return subprocess.run([self.binary, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def create_files(self) -> None:
+    def create_files(self, fragment_count: int) -> None:
         for lab in range(LAB_COUNT):
             address = f"127.0.0.1:{self.base_port + lab}"
             self.run_command("keygen", f"--name={lab}", "--address", address, f"--key={lab}.key", f"--entry={lab}.toml")
         with record_seconds("genesis"):
             entries = (f"{lab}.toml" for lab in range(LAB_COUNT))
-            print(
-                self.run_command("genesis", "create", "--model=model.safetensors", "--set=round_period=20m", *entries)
-            )
+            settings = ["--set=round_period=20m", f"--set=fragment_count={fragment_count}"]
+            print(self.run_command("genesis", "create", "--model=model.safetensors", *settings, *entries))
         for lab in range(LAB_COUNT):
             flags = [f"--key={lab}.key", f"--api-address=127.0.0.1:{self.base_port + LAB_COUNT + lab}"]
             flags += [f"--listen=127.0.0.1:{self.base_port + lab}"] + ["--model=model.safetensors"] * (lab == 0)
             self.run_command("init", f"node{lab}", *flags)
         Path("model.safetensors").unlink()
         for lab in (1, 2):
-            Path(f"node{lab}/data/models").mkdir()
-            Path(f"node{lab}/data/models/checkpoint-0").hardlink_to("node0/data/models/checkpoint-0")
+            shutil.copytree("node0/data/models", f"node{lab}/data/models", copy_function=os.link, dirs_exist_ok=True)
 
     def get_credentials(self, lab: int) -> tuple[str, str]:
         return f"http://127.0.0.1:{self.base_port + LAB_COUNT + lab}", Path(f"node{lab}/api.token").read_text()
@@ -172,7 +167,7 @@ def create_model(size: str) -> Any:
     return llama(transformers.LlamaConfig.from_dict({"vocab_size": 32000} | shape | heads))
 
 
-def run_benchmark(network: Network, size: str, device: str) -> None:
+def run_benchmark(network: Network, size: str, device: str, fragment_count: int) -> None:
     torch.manual_seed(0)
     model = create_model(size).to(device)
     count = REPORT["parameter_count"] = sum(parameter.numel() for parameter in model.parameters())
@@ -186,14 +181,14 @@ def run_benchmark(network: Network, size: str, device: str) -> None:
         model(batch, labels=batch).loss.backward()
         optimizer.step()
 
-    network.create_files()
+    network.create_files(fragment_count)
     with record_seconds("start_of_four_nodes"):
         for lab in range(LAB_COUNT):
             network.start_node(lab)
         for lab in range(LAB_COUNT):
             network.wait_until_signing(lab, 1)
     network.record_usage("idle", count)
-    Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
+    reset_peak_memory()
     take_step(0)
     take_step(0)
     baseline_bytes = read_memory_bytes(os.getpid())
@@ -217,6 +212,8 @@ def run_benchmark(network: Network, size: str, device: str) -> None:
         outcomes = [client.get_origin(number, lab)["outcome"] for lab in range(LAB_COUNT)]
         if outcomes != ["accept"] * LAB_COUNT:
             raise SystemExit(f"round {number} has the outcomes {outcomes}")
+        timings = trainer.timings[number]
+        record_value(f"round{number}_copying_seconds", timings.publish_seconds + timings.load_seconds)
         network.record_usage(f"after_round{number}", count)
     trainer.close()
     record_value("client_added_bytes_per_parameter", (read_memory_bytes(os.getpid()) - baseline_bytes) / count)
@@ -242,13 +239,14 @@ def main() -> None:
     )
     parser.add_argument("--base-port", type=int, default=27400, help="the first of 8 ports on loopback")
     parser.add_argument("--device", default="cpu", help="the PyTorch device of lab 0's model")
+    parser.add_argument("--fragment-count", type=int, default=1)
     options = parser.parse_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         network = Network(build_binary(directory), options.base_port)
         stack.enter_context(chdir(directory))
         stack.callback(network.kill_nodes)
-        run_benchmark(network, options.size, options.device)
+        run_benchmark(network, options.size, options.device, options.fragment_count)
     print(json.dumps(REPORT))
 
 

@@ -45,9 +45,9 @@ class TimedClient(jinhollow.Client):
         return payload_hash
 
     @contextmanager
-    def open_model(self, round_number: int, wait: float = 0) -> Iterator[HTTPResponse]:
+    def open_fragment(self, round_number: int, fragment_index: int, wait: float = 0) -> Iterator[HTTPResponse]:
         start_time = time.monotonic()
-        with super().open_model(round_number, wait) as response:
+        with super().open_fragment(round_number, fragment_index, wait) as response:
             yield response
         self.max_download_seconds = max(self.max_download_seconds, time.monotonic() - start_time)
 

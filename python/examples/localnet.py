@@ -69,6 +69,7 @@ def run_localnet(
     *,
     lab_count: int,
     round_seconds: float,
+    fragment_count: int = 1,
     recipe: bytes = b"{}",
     extra_scenario: str = "",
 ) -> AbstractContextManager[list[Node]]:
@@ -92,6 +93,7 @@ recipe = "recipe.json"
 
 [genesis]
 round_period = "{round_seconds}s"
+fragment_count = {fragment_count}
 {extra_scenario}
 """
     return run_scenario(binary, directory, scenario)

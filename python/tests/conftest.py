@@ -18,11 +18,18 @@ def binary(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 
 @pytest.fixture
-def start_network(binary: Path, tmp_path: Path) -> Iterator[StartNetwork]:
+def fragment_count() -> int:
+    """That of start_network, unless a test parametrizes it."""
+    return 1
+
+
+@pytest.fixture
+def start_network(binary: Path, tmp_path: Path, fragment_count: int) -> Iterator[StartNetwork]:
     with ExitStack() as stack:
 
         def start_localnet(model: nn.Module | Path, **options: Any) -> list[Node]:
             options = {"lab_count": LAB_COUNT, "round_seconds": LONG_ROUND_SECONDS} | options
+            options.setdefault("fragment_count", fragment_count)
             return stack.enter_context(run_localnet(binary, tmp_path, model, **options))
 
         yield start_localnet

@@ -74,11 +74,11 @@ class OutageClient(jinhollow.Client):
     OUTAGE_SECONDS = 8
     _end_time = 0.0
 
-    def open_model(self, *arguments: Any) -> AbstractContextManager[Any]:
+    def open_fragment(self, *arguments: Any) -> AbstractContextManager[Any]:
         self._end_time = self._end_time or time.monotonic() + self.OUTAGE_SECONDS
         if time.monotonic() < self._end_time:
             raise ConnectionResetError
-        return super().open_model(*arguments)
+        return super().open_fragment(*arguments)
 
 
 def test_outage_during_first_download_does_not_count_as_upload_time(start_network: StartNetwork) -> None:

@@ -12,6 +12,9 @@ from torch import nn
 from torch.distributed import fsdp
 
 import jinhollow
+from jinhollow.copies import HostBuffer
+from jinhollow.declarations import Kind, TensorSpec
+from jinhollow.fragments import Piece
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
 STEP_COUNT = 20
@@ -58,6 +61,7 @@ def has_learned(job: Job, initial: nn.Module) -> bool:
 
 
 @pytest.mark.parametrize(("dtype", "overlap"), [(torch.float32, False), (torch.bfloat16, True)])
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_labs_end_with_certified_weights(start_network: StartNetwork, dtype: torch.dtype, overlap: bool) -> None:
     nodes = start_network(create_model())
 
@@ -190,6 +194,19 @@ def test_load_and_snapshot_need_little_gpu_memory(start_network: StartNetwork) -
     assert lab.published_round == 1 and torch.cuda.max_memory_allocated() - allocated_bytes < 64 << 20
 
 
+def test_snapshot_is_copied_asynchronously_into_pinned_memory() -> None:
+    values = torch.randn(1 << 24, device="cuda")
+    piece = Piece(
+        "key", TensorSpec(values.shape, values.dtype, Kind.TRAINED), [0], len(values), 0, lambda: (slice(None),) * 2
+    )
+    snapshot = HostBuffer(values.nbytes, is_pinned=True)
+    torch.cuda._sleep(1 << 31)  # About a second, during which the copy must return.
+    sleep_end = torch.cuda.current_stream().record_event()
+    snapshot.write_piece(piece, values)
+    assert snapshot.memory.is_pinned() and not sleep_end.query()
+    assert torch.equal(start_thread(snapshot.read_piece, piece).result(), values.cpu())
+
+
 def run_job(mode: str) -> tuple[torch.Tensor, list[int]]:
     rank_count, model = int(os.environ["WORLD_SIZE"]), create_model()
     torch.cuda.set_device(int(os.environ["RANK"]) % torch.cuda.device_count())
@@ -213,6 +230,7 @@ def run_job(mode: str) -> tuple[torch.Tensor, list[int]]:
 
 
 @pytest.mark.parametrize("mode", ["ddp", "fsdp2", "offload", "backward"])
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_job_ends_with_certified_weights(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
     nodes = start_network(create_model())
     rank_count = {"ddp": 2, "backward": 1}.get(mode, min(torch.cuda.device_count(), 2))

@@ -237,6 +237,7 @@ def train_two_rounds(stack: str) -> list[int]:
 
 
 @pytest.mark.parametrize("stack", ["trainer", "lightning"])
+@pytest.mark.parametrize("fragment_count", [3])
 def test_ranks_of_framework_follow_round(start_network: StartNetwork, tmp_path: Path, stack: str) -> None:
     def train_lab(client: jinhollow.Client, seed: int) -> None:
         with (job := Job(seed)).open_lab(client, steps_per_round=5):

@@ -24,7 +24,7 @@ from test_frameworks import open_lab
 from torch import nn
 
 import jinhollow
-from jinhollow import names, synchronizer
+from jinhollow import names
 from jinhollow.declarations import DeclaredTensors, Manifest
 from jinhollow.indexes import compress_indexes, compress_mask, read_elements
 from jinhollow.tensors import Tensors
@@ -96,10 +96,7 @@ def test_export_has_no_key_or_token(start_network: StartNetwork, binary: Path, t
     assert {path.name for path in output_directory.iterdir()} == expected
 
 
-def test_diverged_copies_keep_work_of_unmoved_round(
-    start_network: StartNetwork, binary: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(synchronizer, "_LARGE_BASE_BYTES", 0)
+def test_diverged_copies_keep_work_of_unmoved_round(start_network: StartNetwork, binary: Path, tmp_path: Path) -> None:
     (tmp_path / "copies.safetensors").hardlink_to(save_tied_copies(tmp_path / "pretrained"))
     nodes, models = (
         start_network(tmp_path / "copies.safetensors"),

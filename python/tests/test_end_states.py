@@ -228,7 +228,7 @@ def test_rollback_to_base_model_drops_work_of_its_round(start_network: StartNetw
     start_round(nodes[:3], 2)
     job.run_steps(STEP_COUNT)
     lab.abort()
-    assert lab.round == 3 and holds_model(job, nodes[3].create_client(), 1) and lab._leader._backup is None
+    assert lab.round == 3 and holds_model(job, nodes[3].create_client(), 1) and not lab._exchange._backups
 
 
 class UnknownRollbackClient(jinhollow.Client):

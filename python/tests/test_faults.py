@@ -85,6 +85,7 @@ def test_one_nan_gradient_costs_only_earlier_steps_of_round(
     assert "is not finite; continuing from the certified weights" in caplog.text
 
 
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_restarted_trainer_does_not_publish_again(start_network: StartNetwork) -> None:
     nodes = start_network(create_model())
     clients = [node.create_client() for node in nodes]

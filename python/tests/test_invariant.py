@@ -278,7 +278,7 @@ def test_no_model_is_loaded_into_unusually_long_graph(start_network: StartNetwor
 
     run_labs(nodes[1:], train_lab)
     assert lab._leader
-    while lab._leader.synchronizer.latest[0].round.number < 2:
+    while lab._leader.synchronizer.view.round.number < 2:
         time.sleep(0.05)
     sum(compute_loss(job.model) for _ in range(30)).backward()
     assert lab.round == 1

@@ -1,19 +1,24 @@
-"""The download that overwrites the previous base, which only large models use."""
+"""The copies of the weights take little host memory, and no download leaves a part of a model in them."""
 
 import errno
 import io
 import math
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import pytest
 import torch
 from localnet import Node
+from ranks import start_ranks
 from support import STEP_COUNT, StartNetwork, Trainer, create_model, flatten_weights, get_weights, start_thread
+from synthetic_node import SyntheticClient, read_memory_bytes, reset_peak_memory, run_overlapped_round
+from torch import distributed, nn
+from torch.distributed import fsdp
 
 import jinhollow
-from jinhollow import synchronizer
 
 
 class TruncatingClient(jinhollow.Client):
@@ -25,7 +30,7 @@ class TruncatingClient(jinhollow.Client):
         self.truncation_count = 0
 
     @contextmanager
-    def open_model(self, round_number: int, wait: float = 0) -> Iterator[Any]:
+    def open_fragment(self, round_number: int, fragment_index: int, wait: float = 0) -> Iterator[Any]:
         encoded = self.get_model(round_number, wait)
         if round_number == 2 and self.truncation_count < self._failure_count:
             self.truncation_count += 1
@@ -33,47 +38,68 @@ class TruncatingClient(jinhollow.Client):
         yield io.BytesIO(encoded)
 
 
-def list_base_addresses(trainer: Trainer) -> list[int]:
-    assert trainer.lab._leader
-    return [tensor.data_ptr() for tensor in trainer.lab._leader.base.values()]
-
-
 def test_interrupted_download_never_loads_a_mixed_base(
     start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(synchronizer, "_LARGE_BASE_BYTES", 0)
     nodes = start_network(create_model())
     retrying = [Trainer(TruncatingClient(node, index), index) for index, node in enumerate(nodes[:3])]
     cut_off = Trainer(client := TruncatingClient(nodes[3], math.inf), 3)
-    addresses = [list_base_addresses(trainer) for trainer in retrying]
     futures = [start_thread(trainer.run_rounds, 2) for trainer in retrying]
     cut_off.run_steps(2 * STEP_COUNT - 1)
     # close() then reaches its timeout only after a download has failed.
     monkeypatch.setattr(
-        cut_off.lab._leader.schedule,
+        schedule := cut_off.lab._leader.schedule,
         "_get_close_deadline",
-        lambda: math.inf if cut_off.lab.published_round == 2 and client.truncation_count < 2 else -math.inf,
+        lambda: math.inf if schedule.submission.round_number == 2 and client.truncation_count < 2 else -math.inf,
     )
     cut_off.lab.close()
 
     certified = flatten_weights(get_weights(nodes[0].create_client(), 2))
-    for future, expected_addresses in zip(futures, addresses, strict=True):
+    for future in futures:
         trainer = future.result()
         assert trainer.lab.has_certified_weights and torch.equal(flatten_weights(trainer.model), certified)
-        assert list_base_addresses(trainer) == expected_addresses
     assert client.truncation_count >= 2 and cut_off.lab.has_certified_weights
     assert torch.equal(flatten_weights(cut_off.model), flatten_weights(get_weights(nodes[0].create_client(), 1)))
+
+
+def measure_added_bytes(fragment_count: int) -> float:
+    """Return this rank's peak of host memory per parameter of the whole model, through a cycle with evaluations."""
+    distributed.init_process_group("gloo")
+    jinhollow.fragments.BLOCK_ELEMENTS = 1 << 16
+    for row_count in (16, 8192):  # The first pass pages in the code.
+        model = nn.Sequential(*(nn.Linear(1024, row_count, bias=False) for _ in range(4)))
+        if distributed.get_world_size() > 1:
+            fsdp.fully_shard(model, mesh=distributed.init_device_mesh("cpu", (distributed.get_world_size(),)))
+        for parameter in model.parameters():
+            parameter.grad = torch.ones_like(parameter)
+        optimizer, start_bytes = torch.optim.SGD(model.parameters()), reset_peak_memory()
+        client = None if distributed.get_rank() else SyntheticClient(model, fragment_count)
+        with jinhollow.Lab(
+            model, optimizer, client=client, steps_per_round=6, overlap=True, evaluate=lambda *_: None
+        ) as lab:
+            for _ in range(max(fragment_count, 2)):
+                run_overlapped_round(lab, optimizer, client)
+    return (read_memory_bytes() - start_bytes) / sum(parameter.numel() for parameter in model.parameters())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")
+@pytest.mark.parametrize(("rank_count", "fragment_count"), [(1, 1), (2, 1), (1, 4)])
+def test_host_memory_is_divided_among_ranks(tmp_path: Path, rank_count: int, fragment_count: int) -> None:
+    with start_ranks(Node(0, "", "", []), tmp_path, rank_count, measure_added_bytes, fragment_count) as wait_for_ranks:
+        # The snapshot and the probe. The allowance is 8 MB, for blocks and threads.
+        assert max(wait_for_ranks()) < (4 / fragment_count + 2) / rank_count + 0.25
 
 
 def test_full_temporary_directory_is_reported_at_start(
     start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     class FullFile(io.BytesIO):
+        raw = io.BytesIO()
+
         def write(self, _: Any) -> int:
             raise OSError(errno.ENOSPC, "no space left")
 
-    monkeypatch.setattr(synchronizer, "_LARGE_BASE_BYTES", 0)
     client = start_network(create_model())[0].create_client()
-    monkeypatch.setattr(synchronizer.tempfile, "TemporaryFile", FullFile)
+    monkeypatch.setattr("tempfile.TemporaryFile", FullFile)
     with pytest.raises(RuntimeError, match="no space left; set TMPDIR"):
         Trainer(client, 0)

@@ -60,7 +60,7 @@ def check_layouts() -> None:
         stages, client = divide_model(layout), None if distributed.get_rank() else RecordingClient()
         parameters = [parameter for stage in stages for parameter in stage.parameters()]
         optimizer = torch.optim.SGD(parameters, lr=0.5, foreach=False)
-        with mock.patch("jinhollow.replicas._BLOCK_BYTES", 100):
+        with mock.patch("jinhollow.fragments.BLOCK_ELEMENTS", 25):
             lab = jinhollow.Lab(stages, optimizer, client=client, close_timeout=0)
             assert all(torch.equal(tensor, initial[name]) for name, tensor in gather_weights(stages).items()), layout
             for parameter in parameters:
@@ -68,13 +68,18 @@ def check_layouts() -> None:
             optimizer.step()
             lab.close()
         if client:
-            torch.testing.assert_close(client.update, {name: initial[name] / 2 for name in received[0]}, rtol=0, atol=0)
+            entries = (fragments := client.get_network()["fragments"])[1 % len(fragments)]
+            expected = {
+                one["name"]: initial[one["name"]][one["first_row"] :][: one["row_count"]] / 2 for one in entries
+            }
+            torch.testing.assert_close(client.update, expected, rtol=0, atol=0)
 
     stages = divide_model("pipeline stages")[:1]
     with pytest.raises(jinhollow.ModelMismatchError, match=r"'2\.bias' has shape \[3\] in the network and is not in"):
         jinhollow.Lab(stages, torch.optim.SGD(stages[0].parameters()))
 
 
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_every_layout_loads_and_publishes_exact_values(start_network: StartNetwork, tmp_path: Path) -> None:
     with start_ranks(start_network(create_model())[0], tmp_path, 4, check_layouts) as wait_for_ranks:
         wait_for_ranks()

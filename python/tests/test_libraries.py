@@ -97,7 +97,7 @@ def run_deepspeed_script(stage: int, directory: Path) -> tuple[torch.Tensor, lis
 
 
 @require_package("deepspeed")
-@pytest.mark.parametrize("stage", [1, 2, 3])
+@pytest.mark.parametrize(("stage", "fragment_count"), [(1, 1), (2, 3), (3, 3)])
 def test_deepspeed_steps_from_each_certified_model(start_network: StartNetwork, tmp_path: Path, stage: int) -> None:
     models = [create_language_model() for _ in range(4)]
     create_language_model().save_pretrained(tmp_path / "own")  # The job's master weights start from other values.
@@ -202,6 +202,7 @@ def run_titan_engine(directory: Path, degrees: dict[str, Any]) -> tuple[Tensors,
     ],
     ids=["FSDP2 and pipeline stages", "FSDP2 and tensor parallelism"],
 )
+@pytest.mark.parametrize("fragment_count", [3])
 def test_torchtitan_trains(start_network: StartNetwork, tmp_path: Path, degrees: dict[str, Any]) -> None:
     from torchtitan.config.parallelism import ParallelismConfig
 

@@ -36,6 +36,7 @@ def test_hugging_face_model_trains_from_its_own_checkpoint(start_network: StartN
     assert not torch.equal(flatten_weights(exported), flatten_weights(models[-1]))
 
 
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_mixture_of_experts_founds_network_and_loads_from_export(
     start_network: StartNetwork, binary: Path, tmp_path: Path
 ) -> None:
@@ -147,6 +148,7 @@ class BigramModel(nn.Module):
 
 
 @pytest.mark.parametrize("has_whole_state", [True, False])
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_buffers_and_frozen_parameters_are_not_trained_by_network(
     start_network: StartNetwork, tmp_path: Path, has_whole_state: bool
 ) -> None:
@@ -156,8 +158,8 @@ def test_buffers_and_frozen_parameters_are_not_trained_by_network(
     safetensors.torch.save_file(initial.state_dict(), tmp_path / "state.safetensors")
     nodes = start_network(tmp_path / "state.safetensors" if has_whole_state else initial)
 
-    trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed]).run_rounds(2))
-    assert all(trainer.list_accepted_rounds() == [1, 2] for trainer in trainers)
+    trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed]).run_rounds(3))
+    assert all(trainer.list_accepted_rounds() == [1, 2, 3] for trainer in trainers)
     assert torch.equal(models[0].output.weight, models[1].output.weight)
     assert torch.equal(models[0].mask, initial.mask)
     torch.testing.assert_close(models[0].embedding.weight, initial.embedding.weight)

@@ -19,7 +19,7 @@ from torch.distributed import fsdp
 import jinhollow
 from jinhollow.control import ControlGroup, select_nccl_interfaces
 from jinhollow.declarations import DeclaredTensors
-from jinhollow.replicas import Block
+from jinhollow.fragments import Piece
 
 
 def create_job() -> Job:
@@ -48,11 +48,12 @@ def run_cases() -> jinhollow.Shard:
         with pytest.raises(Exception, match="injected"):
             create_job().open_lab(None, evaluate=evaluate)
     for owner, name, fail in [
-        (Block, "select_values", fail_on_rank_zero),
+        (Piece, "read_shard", fail_on_rank_zero),
         (DeclaredTensors, "check_module", fail_on_rank_one),
     ]:
         lab = (job := create_job()).open_lab(None, steps_per_round=2)
-        with mock.patch.object(owner, name, fail):
+        original = getattr(owner, name)
+        with mock.patch.object(owner, name, lambda *arguments, fail=fail, call=original: fail() or call(*arguments)):
             with pytest.raises(Exception, match="injected"), lab:
                 job.run_steps(2)
             with pytest.raises(Exception, match="injected"):

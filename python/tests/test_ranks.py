@@ -43,6 +43,7 @@ def train_with_overlap(mode: str) -> tuple[torch.Tensor, int, list[int]]:
     return torch.stack([*history, flatten_weights(trainer.model)]), trainer.lab.round, trainer.list_accepted_rounds()
 
 
+@pytest.mark.parametrize("fragment_count", [3])
 def test_job_publishes_once_and_ranks_stay_identical(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
     nodes = start_network(create_model())
     with start_ranks(nodes[0], tmp_path, 2, train_with_overlap, mode) as wait_for_ranks:
@@ -137,6 +138,7 @@ def load_integer_parameter(mode: str) -> torch.Tensor:
     return module.quantized.data if mode == "ddp" else module.quantized.full_tensor()
 
 
+@pytest.mark.parametrize("fragment_count", [3])
 def test_every_rank_loads_frozen_integer_parameter(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
     jinhollow.save_model(initial := create_quantized_model(), path := tmp_path / "0.safetensors", include_frozen=True)
     with start_ranks(start_network(path)[0], tmp_path, 2, load_integer_parameter, mode) as wait_for_ranks:

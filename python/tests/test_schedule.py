@@ -33,6 +33,7 @@ class Node:
     last_round: float = math.inf
     was_published: bool = False
     down_time: float = math.inf
+    fragment_count: int = 1
     submissions: dict[int, tuple[float, int]] = field(default_factory=dict)
     """The time and the step count, by round."""
 
@@ -40,7 +41,7 @@ class Node:
         now = min(now, self.down_time)
         number = int(min(max(now - self.sync_seconds, 0) // PERIOD + 1, self.last_round))
         was_published = self.was_published and number == 1
-        open_round = Round(number, str(number * self.moves), Roster((1,), 0), PERIOD, was_published=was_published)
+        open_round = Round(number, self._list_hashes(number), Roster((1,), 0), PERIOD, was_published=was_published)
         uploads = {key: self._get_upload(key, now) for key in self.submissions}
         queued = {key for key, upload in uploads.items() if upload.state == UploadState.QUEUED}
         queued |= {1} if self.is_response_lost else set()
@@ -49,6 +50,10 @@ class Node:
         )
         last_time, upload = number * PERIOD - self.lead, uploads[max(uploads)] if uploads else None
         return NodeView(open_round, last_time - self.margin, last_time, now, upload=upload, results=results)
+
+    def _list_hashes(self, number: int) -> tuple[str, ...]:
+        count = self.fragment_count
+        return tuple(str(self.moves * len(range(index or count, number, count))) for index in range(count))
 
     def _get_upload(self, number: int, now: float) -> Upload:
         end_time = self.submissions[number][0] + self.upload_seconds
@@ -69,26 +74,30 @@ class Loop:
         overlap: bool = True,
         close_timeout: float | None = None,
     ) -> None:
-        self.node, self.now, self.weights, self.loads = node, start_time, WeightState(), []
-        self.schedule = Schedule(Options(steps_per_round, overlap, close_timeout), self.weights)
+        self.node, self.now, self.loads = node, start_time, []
+        self.schedule = Schedule(Options(steps_per_round, overlap, close_timeout), node.fragment_count)
         self.termination_time, self.has_changed = math.inf, True
         self.run_actions()
+
+    @property
+    def weights(self) -> WeightState:
+        return self.schedule.weights
 
     def run_actions(self) -> None:
         for _ in range(100_000):
             if self.now >= self.termination_time:
                 self.termination_time = math.inf
                 self.schedule.begin_termination(self.now)
-            if self.schedule.must_back_up_snapshot(view := self.node.get_view(self.now)):
-                self.weights.record_backup()
-            action = self.schedule.choose_action(self.now, view)
+            action = self.schedule.choose_action(self.now, self.node.get_view(self.now))
             if action == Action.CONTINUE:
                 return
             if action == Action.WAIT:
                 self.now += 0.5
             elif action == Action.LOAD:
-                self.loads.append(self.weights.pending_source)
+                self.loads += self.weights.pending_sources
                 self.weights.end_load()
+            elif action == Action.BACK_UP:
+                self.schedule.record_backup(is_saved=True)
             elif action == Action.PUBLISH and (
                 sent := self.schedule.record_snapshot(self.now, has_changed=self.has_changed)
             ):
@@ -167,6 +176,13 @@ PUBLISH_CASES = {
         {"overlap": False},
         1,
         {1: (67, 67), 2: (187, 27)},
+    ),
+    "an update spans a cycle of fragments": ({"fragment_count": 4}, {}, 1, {1: (107, 107), 2: (227, 227)}),
+    "steps_per_round counts from any fragment's update": (
+        {"fragment_count": 4},
+        {"steps_per_round": 10, "overlap": False},
+        1,
+        {1: (10, 10), 2: (135, 20)},
     ),
     "a restart after the update": ({"was_published": True}, {"start_time": 100}, 1, {2: (227, 127)}),
 }
@@ -360,7 +376,9 @@ def test_termination_ends_wait_of_close() -> None:
 def test_last_model_is_loaded_before_final_error(error: Exception, expected: list[Action]) -> None:
     loop = Loop(Node()).run_steps(3)
     loop.schedule.record_step(4, 1)
-    assert [loop.schedule.choose_action(4, replace(loop.node.get_view(4), error=error)) for _ in expected] == expected
+    for action in expected:
+        assert loop.schedule.choose_action(4, replace(loop.node.get_view(4), error=error)) == action
+        loop.weights.end_load()
 
 
 def test_invalid_update_discards_overlapped_steps() -> None:
@@ -373,11 +391,44 @@ def test_only_snapshot_that_node_has_checked_is_backed_up(outcome: UploadState) 
     assert Loop(Node(outcome=outcome, moves=False)).run_rounds(1).weights.has_backup == (outcome == UploadState.QUEUED)
 
 
+def test_joining_lab_trains_for_third_of_cycle() -> None:
+    loop = Loop(Node(fragment_count=8), start_time=10 * PERIOD + 5).run_rounds(20)
+    step_counts = {number: step_count for number, (_, step_count) in loop.node.submissions.items()}
+    assert (min(step_counts), step_counts[13]) == (13, 342)
+    assert step_counts[19] == 9 * PERIOD - 18, "the steps of round 11 are deferred to that fragment's next update"
+
+
+OWN, BASE, REBASED = Source.OWN, Source.BASE, Source.STEPS_SINCE_SNAPSHOT
+
+
+@pytest.mark.parametrize(
+    ("base_hashes", "ending", "expected_sources", "expected_step_counts"),
+    [
+        ("aBc", Ending.SUBMITTED, [OWN, REBASED, OWN], [13, 3, 13]),
+        ("aBC", Ending.SUBMITTED, [OWN, REBASED, BASE], [13, 3, 0]),
+        ("abC", Ending.SUBMITTED, [OWN, OWN, BASE], [13, 3, 0]),
+        ("aBc", Ending.DISCARDED, [BASE, BASE, BASE], [0, 0, 0]),
+    ],
+)
+def test_load_writes_only_fragments_that_have_moved(
+    base_hashes: str, ending: Ending, expected_sources: list[Source], expected_step_counts: list[int]
+) -> None:
+    (weights := WeightState(3)).adopt_bases("abc", 0, Ending.MISSED)
+    weights.end_load()
+    weights.record_steps(10, 10)
+    weights.record_snapshot(1)
+    weights.record_steps(3, 3)
+    weights.adopt_bases(base_hashes, 1, ending)
+    assert weights.pending_sources == expected_sources
+    assert [fragment.step_count for fragment in weights.fragments] == expected_step_counts
+
+
 def create_trained_state(*, has_snapshot: bool, later_step_count: int) -> WeightState:
-    (weights := WeightState()).adopt_base("first", Ending.MISSED)
+    (weights := WeightState(1)).adopt_bases(["first"], 0, Ending.MISSED)
+    weights.end_load()
     weights.record_steps(10, 10)
     if has_snapshot:
-        weights.record_snapshot()
+        weights.record_snapshot(0)
     weights.record_steps(later_step_count, later_step_count)
     return weights
 
@@ -401,8 +452,8 @@ def test_source_of_load(
     has_snapshot: bool, later_step_count: int, base_hash: str, ending: Ending, expected: tuple[Source, int, float]
 ) -> None:
     weights = create_trained_state(has_snapshot=has_snapshot, later_step_count=later_step_count)
-    weights.adopt_base(base_hash, ending)
-    assert (weights.pending_source, weights.step_count, weights.training_seconds) == expected
+    weights.adopt_bases([base_hash], 0, ending)
+    assert (*weights.pending_sources, weights.step_count, weights.fragments[0].training_seconds) == expected
     assert (weights.contents == Contents.CERTIFIED) == (expected[0] == Source.BASE)
 
 
@@ -423,17 +474,17 @@ def test_source_of_load(
 )
 def test_backup_of_unmoved_round(events: str, expected: Source) -> None:
     weights = create_trained_state(has_snapshot=True, later_step_count=1)
-    weights.record_backup()
-    weights.adopt_base("first", Ending.SUBMITTED)
+    weights.record_backup(0)
+    weights.adopt_bases(["first"], 0, Ending.SUBMITTED)
     handlers = {
         "invalidate": lambda: weights.invalidate_weights("a fault"),
         "fault": lambda: (weights.invalidate_weights("a fault"), weights.start_restore()),
-        "refusal": lambda: weights.adopt_base("first", Ending.DISCARDED),
-        "rollback": lambda: weights.adopt_base("first", Ending.DISCARDED, is_rolled_back=True),
-        "move": lambda: weights.adopt_base("second", Ending.POSTPONED),
-        "backup": weights.record_backup,
+        "refusal": lambda: weights.adopt_bases(["first"], 0, Ending.DISCARDED),
+        "rollback": lambda: weights.adopt_bases(["first"], 0, Ending.DISCARDED, is_rolled_back=True),
+        "move": lambda: weights.adopt_bases(["second"], 0, Ending.POSTPONED),
+        "backup": lambda: weights.record_backup(0),
         "close": weights.start_final_load,
     }
     for event in events.split():
         handlers[event]()
-    assert weights.pending_source == expected
+    assert weights.pending_sources == [expected]

@@ -64,6 +64,7 @@ def test_optimizer_and_scheduler_may_be_prepared_by_accelerate(start_network: St
         assert wait_for_ranks() == [0.003 / 2]
 
 
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_late_lab_follows_steps_and_rollback(start_network: StartNetwork, binary: Path) -> None:
     nodes, job = start_network(INITIAL), Job()
     for round_number in (1, 2):
@@ -100,6 +101,7 @@ def train_after_first_round(stack: str) -> list[float]:
 
 
 @pytest.mark.parametrize("stack", ["trainer", "lightning"])
+@pytest.mark.parametrize("fragment_count", [3])
 def test_callback_finds_scheduler(start_network: StartNetwork, tmp_path: Path, stack: str) -> None:
     nodes = start_network(INITIAL)
     start_round(nodes, 1).result(TIMEOUT_SECONDS)

@@ -59,10 +59,7 @@ class LateFirstUploadClient(ExpiredAdviceClient):
 
 
 @pytest.mark.parametrize("is_submitted", [False, True])
-def test_deferred_steps_are_published_on_moved_model(
-    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch, is_submitted: bool
-) -> None:
-    monkeypatch.setattr("jinhollow.synchronizer._LARGE_BASE_BYTES", 0)  # A download may then overwrite the base.
+def test_deferred_steps_are_published_on_moved_model(start_network: StartNetwork, is_submitted: bool) -> None:
     nodes, job = start_network(INITIAL, round_seconds=ROUND_SECONDS), Job()
     with job.open_lab(client := LateFirstUploadClient(nodes[3], nodes[:3]), close_timeout=0) as lab:
         job.run_steps(10)

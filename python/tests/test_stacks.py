@@ -38,6 +38,7 @@ def test_stack_needs_at_most_five_lines(stack: str) -> None:
 
 
 @pytest.mark.parametrize("stack", STACKS)
+@pytest.mark.parametrize("fragment_count", [3])
 def test_stack_trains_through_nodes(start_network: StartNetwork, binary: Path, tmp_path: Path, stack: str) -> None:
     directory, model_class = tmp_path / "pretrained", transformers.AutoModelForCausalLM
     create_language_model().save_pretrained(directory, max_shard_size="40KB")

@@ -86,20 +86,26 @@ def test_plain_loop_publishes_and_exits(start_network: StartNetwork) -> None:
             time.sleep(1)
             assert os.getpgid(job_id) == process.pid
             os.kill(job_id, signal.SIGTERM)
-            assert (mode, int(start_thread(process.stdout.readline).result(MAX_SECONDS))) == (mode, exit_code)
+            start_time, ending = time.monotonic(), start_thread(process.stdout.readline)
+            assert (mode, int(ending.result(MAX_SECONDS))) == (mode, exit_code)
+            print(f"{mode}: exited after {time.monotonic() - start_time:.1f} s")
             status = node.create_client().get_status()
             assert (mode, status.round, status.published) == (mode, 1, True)
 
 
-def run_plain_loop(stack: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
-    distributed.init_process_group("gloo")
+def create_job(stack: str) -> Job:
     job = Job(distributed.get_rank())
     if stack == "fsdp":
         fsdp.fully_shard(job.model, mesh=distributed.init_device_mesh("cpu", (2,)))
         job.optimizer = torch.optim.Adam(job.model.parameters())
     else:
         job.model = nn.parallel.DistributedDataParallel(job.model)
-    with job.open_lab(None, **options):
+    return job
+
+
+def run_plain_loop(stack: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
+    distributed.init_process_group("gloo")
+    with (job := create_job(stack)).open_lab(None, **options):
         start_timer()
         job.run_steps(10**6)
 
@@ -166,6 +172,7 @@ def measure_termination(stack: str, signalled_ranks: tuple[int, ...], options: d
         ("lightning", 2, (0, 1)),
     ],
 )
+@pytest.mark.parametrize("fragment_count", [3])
 def test_job_publishes_and_stops_in_training_and_in_wait(
     start_network: StartNetwork, tmp_path: Path, stack: str, rank_count: int, signalled_ranks: tuple[int, ...]
 ) -> None:
@@ -222,10 +229,9 @@ def test_handler_that_sets_flag_does_not_wait_for_evaluation(start_network: Star
     assert seconds < MAX_SECONDS and has_published and nodes[3].create_client().get_status().published
 
 
-def exit_in_different_steps() -> None:
+def exit_in_different_steps(stack: str) -> None:
     distributed.init_process_group("gloo")
-    job = Job(distributed.get_rank())
-    job.model = nn.parallel.DistributedDataParallel(job.model)
+    job = create_job(stack)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     with pytest.raises(SystemExit), job.open_lab(None):
         job.run_steps(3)
@@ -235,9 +241,12 @@ def exit_in_different_steps() -> None:
         signal.raise_signal(signal.SIGTERM)
 
 
-def test_rank_zero_publishes_alone_if_handler_raises(start_network: StartNetwork, tmp_path: Path) -> None:
+@pytest.mark.parametrize("stack", ["ddp", "fsdp"])
+def test_job_publishes_if_handler_raises_in_different_steps(
+    start_network: StartNetwork, tmp_path: Path, stack: str
+) -> None:
     node = start_network(INITIAL)[0]
-    with start_ranks(node, tmp_path, 2, exit_in_different_steps) as wait_for_ranks:
+    with start_ranks(node, tmp_path, 2, exit_in_different_steps, stack) as wait_for_ranks:
         wait_for_ranks()
     assert node.create_client().get_status().published
 

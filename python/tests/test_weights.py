@@ -1,6 +1,8 @@
 import http.client
 import io
+import itertools
 import json
+import random
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -15,27 +17,83 @@ from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import jinhollow
-from jinhollow.binding import ModelBinding
-from jinhollow.declarations import DeclaredTensors, Manifest, merge_declarations
-from jinhollow.encoding import read_shapes, read_tensors
-from jinhollow.tensors import Tensors
+from jinhollow.control import ControlGroup
+from jinhollow.copies import HostBuffer
+from jinhollow.declarations import Declaration, DeclaredTensors, Kind, Manifest, TensorSpec, merge_declarations
+from jinhollow.encoding import read_tensors
+from jinhollow.fragments import Fragment, list_all_rows
+from jinhollow.indexes import compress_indexes, compress_mask, write_elements
+from jinhollow.names import Part, Source
+from jinhollow.tensors import Box, Tensors, locate_shard
+from jinhollow.transfers import Transfers
 
 pytestmark = pytest.mark.quick
 
 
-def bind_model(model: nn.Module, shapes: dict[str, Any], ties: dict[str, str] | None = None) -> ModelBinding:
+def bind_model(
+    model: nn.Module, shapes: dict[str, Any], ties: dict[str, str] | None = None
+) -> tuple[Declaration, Tensors]:
     manifest = Manifest({name: list(shape) for name, shape in shapes.items()}).add_ties(ties or {})
-    declaration = merge_declarations(manifest, [DeclaredTensors(model, manifest).declaration], [])
-    return ModelBinding(declaration)
+    declared = DeclaredTensors(model, manifest)
+    return merge_declarations(manifest, [declared.declaration], []), declared.get_tensors(declared.shared)
 
 
-def read_base(binding: ModelBinding, weights: Tensors) -> Tensors:
-    stream = io.BytesIO(safetensors.torch.save(weights))
-    return binding.read_base(stream, read_shapes(stream), binding.allocate_base())
+def compute_update(model: nn.Module, base: Tensors, ties: dict[str, str] | None = None, names: Any = None) -> Tensors:
+    """Return what a Lab publishes for `model`, for a fragment with the tensors `names`."""
+    declaration, tensors = bind_model(model, {name: tensor.shape for name, tensor in base.items()}, ties)
+    rows = {name: rows for name, rows in list_all_rows(declaration).items() if name in (names or base)}
+    fragment = Fragment(
+        declaration, {key: {locate_shard(one)[1]: [0]} for key, one in tensors.items()}, rows, set(Kind)
+    )
+    transfers = Transfers([fragment], ControlGroup(None), HostBuffer(fragment.byte_counts[0], is_pinned=False))
+    for piece in fragment.pieces:
+        transfers.snapshot.write_piece(piece, piece.read_shard(tensors[piece.key].detach()))
+    downloaded = transfers.download_fragment(0, io.BytesIO(safetensors.torch.save(base)))
+    return safetensors.torch.load(bytes(transfers.encode_update(1, 0, downloaded, 0, "")))
 
 
-def encode_update(binding: ModelBinding, base: dict[str, torch.Tensor], snapshot: dict[str, torch.Tensor]) -> bytes:
-    return bytes(binding.encode_update(base, snapshot, 0))
+def draw_parts(generator: random.Random, module: torch.Tensor) -> tuple[torch.Tensor, Part]:
+    """Return a network tensor, and how its values other than -1 follow from `module`, which holds its own indexes."""
+    shuffled = module.flatten()[generator.sample(range(module.numel()), module.numel())].view(-1, 2)
+    network = generator.choice([module, module[1], module[1, 1:], module.view(-1, 2), module.mT, module[1].T, shuffled])
+    if network is module:
+        return network, Part("key")
+    if generator.random() < 0.5:
+        return network, Part("key", compress_indexes(network))
+    network = torch.cat([-torch.ones_like(network), network, -torch.ones_like(network)], generator.randrange(2))
+    return network, Part("key", compress_indexes(network[network >= 0]), compress_mask(network >= 0))
+
+
+def test_pieces_are_the_elements_of_a_fragment_in_each_shard(monkeypatch: pytest.MonkeyPatch) -> None:
+    generator = random.Random(0)
+    for _ in range(500):
+        monkeypatch.setattr("jinhollow.fragments.BLOCK_ELEMENTS", generator.choice([1, 20, 1000]))
+        shape = torch.Size([generator.randint(2, 5), generator.randint(2, 5), 2 * generator.randint(1, 3)])
+        network, part = draw_parts(generator, module := torch.arange(shape.numel()).view(shape))
+        view, shards = generator.choice([module, module.flatten()]), {}
+        cuts = [sorted({0, size, generator.choice([0, generator.randrange(size)])}) for size in view.shape]
+        for bounds in itertools.product(*map(itertools.pairwise, cuts)):
+            shard = view[tuple(itertools.starmap(slice, bounds))]
+            shards[Box(tuple(start for start, _ in bounds), tuple(shard.shape), tuple(view.shape))] = shard
+        specs = {"key": TensorSpec(shape, torch.int64, Kind.TRAINED)}
+        rows = range(*sorted(generator.sample(range(len(network) + 1), 2)))
+        declaration, holders = (
+            Declaration({"name": Source(list(network.shape), [part])}, specs),
+            {box: [rank] for rank, box in enumerate(shards)},
+        )
+        for elements, pieces in Fragment(declaration, {"key": holders}, {"name": rows}, set(Kind)).blocks["name"]:
+            expected, actual = (
+                network.flatten()[elements.start : elements.stop].contiguous(),
+                torch.full([len(elements)], -1),
+            )
+            for piece in pieces:
+                shard = list(shards.values())[piece.ranks[0]]
+                write_elements(actual, piece.locate()[1], piece.read_shard(shard))
+                written = torch.full([*shard.shape, generator.randint(1, 2)], -1)[..., 0]
+                piece.write_shard(written, piece.read_block(expected))
+                assert torch.equal(written, shard.where(torch.isin(shard, expected), -1))
+            assert torch.equal(actual, expected) and torch.equal(part.convert_indexes(torch.tensor(elements)), expected)
+        assert elements.stop == rows.stop * network[0].numel()
 
 
 def test_truncated_download_is_connection_error() -> None:
@@ -65,34 +123,27 @@ def test_mismatch_names_tensor_and_shapes(shapes: dict[str, list[int]], expected
 def test_tied_weight_is_bound_under_any_of_its_names(names: list[str]) -> None:
     model = nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 4, bias=False))
     model[1].weight = model[0].weight
-    binding = bind_model(model, dict.fromkeys(names, (4, 2)), dict.fromkeys(names[1:], names[0]))
-    base = read_base(binding, {name: torch.ones(4, 2) for name in names})
-    snapshot = {names[0]: torch.full((4, 2), 2.0)}
-    assert list(base) == list(snapshot)
-
-    update = safetensors.torch.load(encode_update(binding, base, snapshot))
+    nn.init.constant_(model[0].weight, 2)
+    base, ties = {name: torch.ones(4, 2) for name in names}, dict.fromkeys(names[1:], names[0])
+    update = compute_update(model, base, ties)
+    if ties:
+        with pytest.raises(jinhollow.UnsupportedError, match=r"'1\.weight' is a copy of '0\.weight', but another"):
+            compute_update(model, base, ties, names[1:])
     assert sorted(update) == names
     assert all(torch.equal(tensor, torch.full((4, 2), -1.0)) for tensor in update.values())
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float64])
 def test_update_of_untrained_model_contains_no_rounding_error(dtype: torch.dtype) -> None:
-    binding = bind_model(nn.Linear(8, 8, bias=False, dtype=dtype), {"weight": [8, 8]})
-    weight = torch.randn(8, 8)
-    base, snapshot = read_base(binding, {"weight": weight}), {"weight": weight.to(dtype)}
-
-    update = safetensors.torch.load(encode_update(binding, base, snapshot))["weight"]
+    weight = (model := nn.Linear(8, 8, bias=False)).weight.detach().clone()
+    update = compute_update(model.to(dtype), {"weight": weight})["weight"]
     assert update.dtype == torch.float32
     assert not update.any()
 
 
 def test_channels_last_parameters_are_encoded_row_major() -> None:
     model = nn.Conv2d(3, 4, 2, bias=False).to(memory_format=torch.channels_last)
-    binding = bind_model(model, {"weight": [4, 3, 2, 2]})
-    snapshot = binding.allocate_snapshot()
-    snapshot["weight"].copy_(model.weight.detach())
-
-    update = safetensors.torch.load(encode_update(binding, {"weight": torch.zeros(4, 3, 2, 2)}, snapshot))
+    update = compute_update(model, {"weight": torch.zeros(4, 3, 2, 2)})
     assert torch.equal(update["weight"], -model.weight)
 
 
@@ -116,10 +167,9 @@ def test_converted_checkpoint_is_loaded_and_published_under_its_own_names(tmp_pa
 
     weights = safetensors.torch.load_file(tmp_path / "model.safetensors")
     assert set(weights) != set(loaded.state_dict())
-    binding = bind_model(loaded, {name: tensor.shape for name, tensor in weights.items()})
-    zeros = {key: tensor.zero_() for key, tensor in binding.allocate_snapshot().items()}
-    update = encode_update(binding, read_base(binding, weights), zeros)
-    torch.testing.assert_close(safetensors.torch.load(update), weights, rtol=0, atol=0)
+    for parameter in loaded.parameters():
+        nn.init.zeros_(parameter)
+    torch.testing.assert_close(compute_update(loaded, weights), weights, rtol=0, atol=0)
 
 
 def test_module_with_more_experts_than_network_is_refused(tmp_path: Path) -> None:

@@ -45,6 +45,8 @@ class Status:
     key_refused: bool = False
     last_rollback: Any = None
     last_rollback_unknown: bool = False
+    fragment: int = 0
+    fragment_hashes: Sequence[str] = ()
 
 
 def _check_header(response: HTTPResponse) -> None:
@@ -124,6 +126,12 @@ class Client:
     def open_model(self, round_number: int, wait: float = 0) -> AbstractContextManager[HTTPResponse]:
         """Return the result of get_model as a stream."""
         return self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait)
+
+    def open_fragment(
+        self, round_number: int, fragment_index: int, wait: float = 0
+    ) -> AbstractContextManager[HTTPResponse]:
+        """Like open_model, for the rows that one fragment has."""
+        return self._open("GET", f"/v1/models/{round_number}/fragments/{fragment_index}?wait={wait:f}s", None, wait)
 
     def get_contributions(self, round_number: int) -> Any:
         """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""

@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from datetime import timedelta
 from typing import Any, NoReturn, TypeVar
 
 import torch
@@ -32,12 +33,13 @@ def select_nccl_interfaces(names: Sequence[str], setting: str) -> list[str]:
     return [name for name in names if (name in patterns if is_exact else name.startswith(patterns)) != is_excluded]
 
 
-def _connect_gloo(group: Any, store: Any) -> Any:
-    """Return a Gloo backend with the ranks and the timeout of `group`."""
+def _connect_gloo(group: Any, store: Any, timeout: timedelta | None) -> Any:
+    """Return a Gloo backend with the ranks of `group`, and by default with its timeout."""
     gloo: Any = distributed.ProcessGroupGloo
-    backend_name, timeout = distributed.get_backend(group), distributed.default_pg_timeout
-    if "nccl" in backend_name or "gloo" in backend_name:  # Others, such as MPI, have no options.
+    backend_name = distributed.get_backend(group)
+    if not timeout and ("nccl" in backend_name or "gloo" in backend_name):  # Others, such as MPI, have no options.
         timeout = group._get_backend(group._device_types[0]).options._timeout
+    timeout = timeout or distributed.default_pg_timeout
     if "nccl" in backend_name and "GLOO_SOCKET_IFNAME" not in os.environ:
         # Gloo's default is the address of the host's name, which other hosts may be unable to reach, as on Debian.
         options, names = gloo._Options(), [name for _, name in socket.if_nameindex()]
@@ -56,7 +58,8 @@ class ControlGroup:
     not use new_group, which needs either all ranks of the job, or ranks that have created equally many groups.
     """
 
-    def __init__(self, group: "distributed.ProcessGroup | None") -> None:
+    def __init__(self, group: "distributed.ProcessGroup | None", timeout: timedelta | None = None) -> None:
+        self.group = group
         self.rank, self.rank_count = (0, 1) if group is None else (group.rank(), group.size())
         self.is_leader = self.rank == 0
         self.is_connected = self.rank_count > 1
@@ -67,7 +70,20 @@ class ControlGroup:
             _created_counts[ranks] += 1
             group_store = distributed.distributed_c10d._get_process_group_store(group)
             store = torch._C._distributed_c10d.PrefixStore(f"jinhollow/{_created_counts[ranks]}", group_store)
-            self._backend, self._store, self._meeting_count = _connect_gloo(group, store), store, 0
+            self._backend, self._store, self._meeting_count = _connect_gloo(group, store, timeout), store, 0
+
+    def open_channel(self) -> "ControlGroup":
+        """Return a group of the same ranks for another thread of each, which may wait for any time."""
+        return ControlGroup(self.group, timedelta(days=3650))
+
+    def move_vector(self, values: torch.Tensor, source_rank: int, target_rank: int) -> torch.Tensor:
+        """Copy the `values` of `source_rank` to those of `target_rank`, and return them. Only the two ranks call it."""
+        if source_rank != target_rank:
+            method, peer = (
+                (self._backend.send, target_rank) if self.rank == source_rank else (self._backend.recv, source_rank)
+            )
+            method([values.view(torch.uint8)], peer, 0).wait()
+        return values
 
     def broadcast_integers(self, values: list[int], root_rank: int = 0) -> list[int]:
         """Return the `values` of `root_rank`, which have the same length on every rank."""
@@ -86,6 +102,10 @@ class ControlGroup:
         self._broadcast(torch.frombuffer(encoded, dtype=torch.uint8), root_rank)
         received: _Value = pickle.loads(encoded)
         return received
+
+    def gather_objects(self, value: _Value) -> list[_Value]:
+        """Return the `value` of each rank."""
+        return [self.broadcast_object(value, rank) for rank in range(self.rank_count)]
 
     def find_maxima(self, values: list[int], timeout: float | None = None) -> list[int]:
         """Return the largest of any rank for each element. After `timeout` seconds, disconnect and return `values`."""

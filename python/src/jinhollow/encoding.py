@@ -67,28 +67,17 @@ class EncodedUpdate:
         yield memoryview(self._prefix)
         for name in self._names:
             for values in self._iterate_values(name):
-                self.read_time = time.monotonic()
-                yield _view_bytes(values)
+                for part in values.split(SLICE_ELEMENTS):
+                    self.read_time = time.monotonic()
+                    yield _view_bytes(part)
 
     def __bytes__(self) -> bytes:
         return b"".join(map(bytes, self))
 
 
-def allocate_slice(dtype: torch.dtype = torch.float32) -> torch.Tensor:
-    """Return a buffer for one slice of a tensor."""
-    return torch.empty(SLICE_ELEMENTS, dtype=dtype, device="cpu")
-
-
 def read_tensors(stream: io.BufferedIOBase) -> Tensors:
     """Read a whole file."""
     return {name: read_values(stream, shape) for name, shape in read_shapes(stream).items()}
-
-
-def iterate_data(stream: io.BufferedIOBase, shapes: Mapping[str, Sequence[int]]) -> Iterator[memoryview]:
-    """Yield the rest of a file after read_shapes in slices, each valid until the next."""
-    buffer, value_count = allocate_slice(), sum(map(math.prod, shapes.values()))
-    for start in range(0, value_count, SLICE_ELEMENTS):
-        yield _view_bytes(fill_values(stream, buffer[: value_count - start]))
 
 
 def read_shapes(stream: io.BufferedIOBase) -> dict[str, list[int]]:

@@ -1,32 +1,42 @@
-"""Moves values between a module and the host copies of the certified weights and of the snapshot."""
+"""Moves values between a module and this rank's copies of the certified weights and of the snapshot."""
 
 import functools
 import math
 import os
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.utils.hooks import RemovableHandle
 
-from jinhollow.backup import WeightBackup
-from jinhollow.binding import ModelBinding
+from jinhollow.copies import Copy, HostBuffer, HostFile, StorageError
 from jinhollow.declarations import DeclaredTensors, Kind, Manifest, merge_declarations
-from jinhollow.encoding import read_shapes
 from jinhollow.errors import ApiError, ModelMismatchError, UnsupportedError
 from jinhollow.evaluation import enter_evaluation_mode, find_rescaling_modules, undo_rescaling
+from jinhollow.fragments import Fragment, Piece, list_all_rows, read_rows
 from jinhollow.local import LocalTensors
 from jinhollow.masters import MASTER_WEIGHTS_ADVICE, MasterLookup, MasterWeights, is_builtin
+from jinhollow.messages import Round
 from jinhollow.monitor import Checksums, WeightMonitor
 from jinhollow.optimizers import Optimizers
 from jinhollow.recipe import check_recipe
-from jinhollow.replicas import Block, Replicas, Visitor
+from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
-from jinhollow.tensors import Tensors, is_finite, supports_arithmetic
+from jinhollow.tensors import (
+    Tensors,
+    get_scratch,
+    is_finite,
+    locate_shard,
+    remove_internal_overlap,
+    supports_arithmetic,
+)
+from jinhollow.termination import watcher
+from jinhollow.transfers import Base, Transfers
 from jinhollow.waiter import NodeWaiter
+from jinhollow.weightstate import Source
 
 # A replica that skips its steps waits this long for the others, which may be waiting for it in the loop's own collective.
 _MEETING_SECONDS = 1.0
@@ -34,15 +44,15 @@ _MEETING_SECONDS = 1.0
 
 @dataclass(frozen=True)
 class Load:
-    """One write of the shared tensors. With neither `origin` nor `backup`, they keep their values or get `base`."""
+    """One write of the shared tensors. Each sequence is by fragment."""
 
-    base: Tensors
-    is_certified: bool
-    """Whether the tensors get exactly `base`."""
-    origin: Tensors | None
-    """If set, the tensors get `base` plus their progress since these weights."""
-    backup: WeightBackup | None
-    """If set, the tensors get these weights."""
+    number: int
+    """A load that has the number of the previous one completes that."""
+    round: Round
+    sources: Sequence[Source]
+    base_numbers: Sequence[int]
+    backup_flags: Sequence[bool]
+    """Whether the backup is still needed."""
     follows_refusal: bool
     """Whether the last update was invalid, rejected, or clipped to almost nothing."""
 
@@ -58,16 +68,28 @@ class ModelOptions:
     model_directory: str | os.PathLike[str] | None
 
 
-@dataclass(frozen=True)
-class HostWeights:
-    """The part of a WeightExchange that exists only on rank 0."""
+class _Write(NamedTuple):
+    """A piece gets the values of `source`, plus its progress since `origin` if that is set."""
 
-    binding: ModelBinding
-    snapshot: Tensors
+    piece: Piece
+    source: Copy
+    origin: Copy | None = None
+
+
+@dataclass
+class _Job:
+    """Writes that can be completed after an exception at any point, although a rebase cannot be repeated."""
+
+    writes: Sequence[_Write] = ()
+    is_temporary: bool = False
+    """Whether the job is one half of the swap around an evaluation."""
+    done_count: int = 0
+    result: torch.Tensor | None = None
+    """Of the next write, once its rebase is computed."""
 
 
 class WeightExchange:
-    """The tensors of a Lab. All ranks call each method together, and only rank 0 passes a NodeWaiter, `base` or `load`.
+    """The tensors of a Lab. All ranks call each method together, and only rank 0 passes a NodeWaiter.
 
     Every rank calls `on_fault(cause)` when no update may be computed from the weights. A Load then replaces them.
     """
@@ -96,8 +118,7 @@ class WeightExchange:
         self._control.raise_deferred_error()
         assert declared
         self.tensors = declared
-        declarations = replicas.gather_objects(declared.declaration)
-        self.binding = ModelBinding(merge_declarations(manifest, declarations, options.local))
+        declaration = merge_declarations(manifest, self._control.gather_objects(declared.declaration), options.local)
         trained = declared.list_trained_parameters()
         self._masters = MasterWeights(trained, optimizers.members, options.master_weights)
         self._masters.pair_offloaded(optimizers.list_tensors())
@@ -105,7 +126,16 @@ class WeightExchange:
         self._check_module()
         tensors = declared.get_tensors(declared.shared | declared.frozen)
         replicas.exchange_layouts({key: tensors[key] for key in declared.declaration.specs})
-        self._load_frozen_tensors(waiter)
+        self.fragments = [
+            Fragment(declaration, replicas.holders, read_rows(entries), (Kind.TRAINED, Kind.AVERAGED))
+            for entries in network["fragments"]
+        ]
+        self._frozen_fragment = Fragment(declaration, replicas.holders, list_all_rows(declaration), [Kind.FROZEN])
+        byte_count = max(fragment.byte_counts[self._control.rank] for fragment in self.fragments)
+        self._snapshot = HostBuffer(byte_count, is_pinned=any(tensor.is_cuda for tensor in tensors.values()))
+        self._bases: list[HostFile] = []
+        self._backups: dict[int, HostFile] = {}  # by fragment
+        self._job, self._load_number = _Job(), 0
         self._local_tensors = LocalTensors(declared.local, self._control)
         self._monitor = WeightMonitor(trained)
         self._loaded_checksums: Checksums | None = None
@@ -114,7 +144,7 @@ class WeightExchange:
         self._step_time, self._stall_seconds = time.monotonic(), network["round_period_seconds"] / 2
         self._stall_time = math.inf  # of the first forward pass that counted as a skipped step
         optimizers.is_stalled = functools.partial(self._is_stalled, trained)
-        self.host = HostWeights(self.binding, self.binding.allocate_snapshot()) if self._control.is_leader else None
+        self.transfers = Transfers([*self.fragments, self._frozen_fragment], self._control, self._snapshot)
 
     @property
     def has_loaded_weights(self) -> bool:
@@ -154,34 +184,55 @@ class WeightExchange:
             self._record_start()
             self._edit_depth -= 1
 
-    def take_snapshot(self, base: Tensors | None) -> bool:
-        """Copy the shared tensors to `host.snapshot`, and report on rank 0 whether a parameter differs from `base`."""
+    def take_snapshot(self, round_number: int) -> bool:
+        """Copy a round's fragment to the snapshot, and report whether a parameter differs from its base."""
         self._check_module(self._check_frozen_tensors)
         self._record_start()  # A callback may publish some time after the last step.
         self._report_faults(must_wait=True)
-        self._replicas.read_tensors(self.binding.shared_keys, self._get_shared_tensors(), self._copy_to_snapshot)
-        trained_keys = (key for key, spec in self.binding.specs.items() if spec.kind == Kind.TRAINED)
-        return bool(self.host and base and any(not self.host.snapshot[key].equal(base[key]) for key in trained_keys))
+        index, shards = round_number % len(self.fragments), self._get_shards()
+
+        def copy_fragment() -> bool:
+            pieces = (piece for piece in self._list_own_pieces(index) if piece.spec.kind == Kind.TRAINED)
+            entries = ((piece, piece.read_shard(shards[piece.key])) for piece in pieces)
+            has_changed = any(
+                not values.to(piece.dtype).equal(self._bases[index].read_piece(piece, values.device))
+                for piece, values in entries
+            )
+            self._save_fragment(index, shards, self._snapshot)
+            self.transfers.snapshot_round = round_number
+            return has_changed
+
+        return self._control.raise_deferred_error(bool(self._control.call_deferred(copy_fragment)))
+
+    def back_up_snapshot(self, round_number: int) -> bool:
+        """Save the snapshot of a round to a file, and report whether every rank has."""
+        index, backup = round_number % len(self.fragments), None
+        try:
+            backup = HostFile()
+            for piece in self._list_own_pieces(index):
+                backup.write_piece(piece, self._snapshot.read_piece(piece))
+        except StorageError as error:
+            backup = None
+            logger.warning("a fault would discard the work of the rounds that did not move the model: %s", error)
+        if self._control.find_maximum(backup is None) or backup is None:
+            return False
+        self._backups[index] = backup
+        return True
 
     @contextmanager
-    def load_weights(self, round_number: int, load: Load | None, *, is_new_round: bool) -> Iterator[None]:
+    def load_weights(self, load: Load, *, is_new_round: bool) -> Iterator[None]:
         """Write the shared tensors. The block, which may use hold_certified_weights, precedes the checks of the result."""
-        flags = (
-            [load.follows_refusal, load.is_certified or bool(load.backup), bool(load.origin)] if load else [False] * 3
-        )
-        follows_refusal, is_replaced, is_rebased = map(bool, self._control.broadcast_integers(list(map(int, flags))))
-        try:
-            self._check_module()
-        except Exception:
-            self._on_fault("the load has failed")
-            raise
+        round_number, follows_refusal = load.round.number, load.follows_refusal
+        is_replaced = set(load.sources) <= {Source.BASE, Source.BACKUP}
+        if load.number != self._load_number:
+            self._control.call_deferred(self._plan_load, load)
+        self._check_module()
         self._record_start()
         self._report_faults(must_wait=True, is_replaced=is_replaced)
         self._local_tensors.recover_values(round_number, follows_refusal)
         self._reset_state(round_number, follows_refusal and is_new_round)
         earlier_sample = None if all(map(is_builtin, self._optimizers.members)) else self._monitor.read_sample()
-        if is_replaced or is_rebased:
-            self._write_tensors(self._create_loader(load), is_read=not is_replaced)
+        self._run_job(self._job)
         yield
         self._loaded_checksums = Checksums(self._get_shared_tensors())
         self._monitor.record_load(earlier_sample)
@@ -189,17 +240,24 @@ class WeightExchange:
         self._share_fault(key and f"tensor {key!r} is not finite")
 
     @contextmanager
-    def hold_certified_weights(self, load: Load | None) -> Iterator[None]:
-        """Run the block in evaluation mode on `load.base`. It is for the first load of a round, and uses the snapshot."""
-        is_certified = bool(self._control.broadcast_integers([int(bool(load and load.is_certified))])[0])
-        base, snapshot = load.base if load else {}, self.host.snapshot if self.host else {}
+    def hold_certified_weights(self, load: Load) -> Iterator[None]:
+        """Run the block in evaluation mode on the bases. It is for the first load of a round, and uses the snapshot."""
+        indexes = [index for index, source in enumerate(load.sources) if source != Source.BASE]
+        saved: list[Copy] = list(self._bases)
 
-        def swap_in_block(block: Block) -> None:
-            self._copy_to_snapshot(block)
-            _copy_block(base, block)
+        def save_fragments(shards: Tensors) -> None:
+            for index in indexes:
+                saved[index] = self._snapshot if index == indexes[0] else HostFile()
+                self._save_fragment(index, shards, saved[index])
 
-        if not is_certified:
-            self._write_tensors(swap_in_block, is_read=True)
+        self._control.call_deferred(save_fragments, self._get_shards())
+        self._control.raise_deferred_error()
+        restores = [
+            _Write(piece, saved[index]) for index, fragment in enumerate(self.fragments) for piece in fragment.pieces
+        ]
+        swaps = [_Write(piece, self._bases[index]) for index in indexes for piece in self.fragments[index].pieces]
+        self._job = _Job(restores, is_temporary=True)
+        self._run_job(_Job(swaps, is_temporary=True))
         others = {
             key: value for key, value in (self.tensors.frozen | self.tensors.local).items() if not value.is_buffer
         }
@@ -209,15 +267,32 @@ class WeightExchange:
             ):
                 yield
         finally:
-            self._write_tensors(functools.partial(_copy_block, base if is_certified else snapshot))
+            self._run_job(self._job)
 
     def _get_shared_tensors(self) -> Tensors:
         return self.tensors.get_tensors(self.tensors.shared)
 
+    def _get_shards(self) -> Tensors:
+        tensors = self.tensors.get_tensors(self.tensors.shared | self.tensors.frozen)
+        return {key: locate_shard(tensor)[0] for key, tensor in tensors.items() if key in self._replicas.holders}
+
+    def _list_own_pieces(self, index: int) -> Iterator[Piece]:
+        for piece in self.fragments[index].pieces:
+            if piece.ranks[0] == self._control.rank:
+                watcher.record_progress()
+                yield piece
+
+    def _save_fragment(self, index: int, shards: Tensors, target: Copy) -> None:
+        for piece in self._list_own_pieces(index):
+            target.write_piece(piece, piece.read_shard(shards[piece.key]))
+
+    def _copy_to_masters(self, pieces: Iterable[Piece] | None = None, *, is_temporary: bool = False) -> None:
+        pieces = (piece for fragment in self.fragments for piece in fragment.pieces) if pieces is None else pieces
+        self._masters.copy_pieces((one for one in pieces if self._control.rank in one.ranks), is_temporary=is_temporary)
+
     def _is_stalled(self, trained: Tensors) -> bool:
-        is_stalled = time.monotonic() - self._step_time > self._stall_seconds or not all(
-            map(is_finite, trained.values())
-        )
+        is_overdue = time.monotonic() - self._step_time > self._stall_seconds
+        is_stalled = is_overdue or not all(map(is_finite, trained.values()))
         if self._replicas.is_complete:  # Replicas may make different numbers of forward passes.
             is_stalled = is_stalled and self._control.meet_ranks(_MEETING_SECONDS)
         if not (is_stalled if self._replicas.is_complete else self._control.find_maximum(is_stalled)):
@@ -233,7 +308,7 @@ class WeightExchange:
     def _record_start(self) -> None:
         undo_rescaling(self._rescaling_modules)
         if self._edit_depth:
-            self._masters.copy_parameters()
+            self._copy_to_masters()
             self._monitor.record_end()
         else:
             self._monitor.record_start()
@@ -295,18 +370,17 @@ class WeightExchange:
                 f"local=[{key!r}] to keep it as this lab's own, or found the run with save_model(averaged=[{key!r}])"
             )
 
-    def _load_frozen_tensors(self, waiter: NodeWaiter | None) -> None:
-        keys, frozen = self.binding.frozen_keys, self.tensors.get_tensors(self.tensors.frozen)
-        values: Tensors = {}
+    def load_frozen_tensors(self, waiter: NodeWaiter | None) -> None:
+        """Call it once, before the first load."""
+        frozen, bases = self.tensors.get_tensors(self.tensors.frozen), list[Base]()
 
         def download_model(round_number: int) -> None:
             assert waiter
             with waiter.client.open_model(round_number, wait=60) as stream:
-                self.binding.read_base(stream, read_shapes(stream), values)
+                bases.append(self.transfers.download_fragment(len(self.fragments), stream))
 
-        def download_values() -> None:
+        def download_values() -> int:
             assert waiter
-            values.update(self.binding.allocate_tensors(keys))
             try:
                 waiter.retry_request(lambda: download_model(0))
             except ApiError as error:
@@ -314,13 +388,13 @@ class WeightExchange:
                     raise
                 # Every lab publishes zero for them, so the newest model has them, up to the noise of compression.
                 waiter.retry_request(lambda: download_model(waiter.client.get_status().finalized_round))
+            return bases[0].number
 
-        if keys:
-            self._control.call_on_leader(download_values)
-            tensors = {key: frozen[key] for key in keys if key in frozen}
-            masks = {key: tensor for key, tensor in tensors.items() if not isinstance(tensor, torch.nn.Parameter)}
+        if pieces := self._frozen_fragment.pieces:
+            file = self.transfers.get_file(self._control.call_on_leader(download_values))
+            masks = {key: tensor for key, tensor in frozen.items() if not isinstance(tensor, torch.nn.Parameter)}
             earlier_checksums = Checksums(masks)
-            self._replicas.write_tensors(keys, tensors, functools.partial(_copy_block, values))
+            self._write_pieces(_Job([_Write(piece, file) for piece in pieces]))
             if key := earlier_checksums.compare_tensors(masks):
                 message = "the network's values have replaced those of frozen buffers such as %r; local=[%r] keeps them"
                 logger.warning(message, key, key)
@@ -333,37 +407,55 @@ class WeightExchange:
             cause = "the update was refused or clipped to almost nothing" if was_refused else "a value was not finite"
             message = "round %d: reset the optimizer's state of %d parameters, because %s"
             logger.warning(message, round_number, reset_count, cause)
-            self._masters.copy_parameters()
+            self._copy_to_masters()
 
-    def _write_tensors(self, visit: Visitor, *, is_read: bool = False) -> None:
-        self._loaded_checksums = None
-        self._replicas.write_tensors(self.binding.shared_keys, self._get_shared_tensors(), visit, is_read=is_read)
-        self._masters.copy_parameters()
-        self._monitor.record_end()
-        torch.clear_autocast_cache()  # Inside an autocast block, it holds casts of the previous values.
+    def _plan_load(self, load: Load) -> None:
+        bases, writes = list(map(self.transfers.get_file, load.base_numbers)), []
+        self._backups = {index: backup for index, backup in self._backups.items() if load.backup_flags[index]}
+        for index, source in enumerate(load.sources):
+            copy = self._backups[index] if source == Source.BACKUP else bases[index]
+            origin: Copy | None = self._snapshot if source == Source.STEPS_SINCE_SNAPSHOT else None
+            origin = self._bases[index] if source == Source.STEPS_SINCE_PREVIOUS_BASE else origin
+            writes += [_Write(piece, copy, origin) for piece in self.fragments[index].pieces if source != Source.OWN]
+        self._job, self._bases, self._load_number = _Job(writes), bases, load.number
 
-    def _copy_to_snapshot(self, block: Block) -> None:
-        assert self.host
-        block.select_values(self.host.snapshot[block.key]).copy_(block.values)
+    def _run_job(self, job: _Job) -> None:
+        if job.writes:
+            self._loaded_checksums = None
+            try:
+                self._write_pieces(job)
+                self._copy_to_masters((write.piece for write in job.writes), is_temporary=job.is_temporary)
+                job.writes = ()
+            finally:
+                self._monitor.record_end()
+                torch.clear_autocast_cache()  # Inside an autocast block, it holds casts of the previous values.
 
-    def _create_loader(self, load: Load | None) -> Visitor:
-        read_backup = functools.lru_cache(1)(load.backup.read_tensor) if load and load.backup else None
+    @torch.no_grad()
+    def _write_pieces(self, job: _Job) -> None:
+        self._replicas.reshard()
+        tensors = self.tensors.get_tensors(self.tensors.shared | self.tensors.frozen)
+        for key in tensors.keys() & {write.piece.key for write in job.writes}:
+            remove_internal_overlap(tensors[key])
+        shards = self._get_shards()
 
-        def load_block(block: Block) -> None:
-            assert load
-            key, values = block.key, block.values
-            if read_backup or load.origin is None or load.is_certified or not supports_arithmetic(values):
-                values.copy_(block.select_values(read_backup(key) if read_backup else load.base[key]))
-                return
-            base, origin = (block.select_values(tensors[key]).to(values.device) for tensors in (load.base, load.origin))
-            if self.binding.specs[key].kind == Kind.AVERAGED:
-                # It stays between two valid values, so that a running variance cannot become negative.
-                values.copy_((values - origin + base).clamp(values.minimum(base), values.maximum(base)))
-            else:
-                values.sub_(origin).add_(base)
+        def write_piece(index: int, piece: Piece, source: Copy, origin: Copy | None) -> None:
+            shard = shards[piece.key]
+            if origin and supports_arithmetic(shard) and job.result is None:
+                job.result = _rebase_piece(piece, shard, origin, source)
+            piece.write_shard(shard, source.read_piece(piece, shard.device) if job.result is None else job.result)
+            job.done_count, job.result = index + 1, None
 
-        return load_block
+        for index, write in enumerate(job.writes):
+            watcher.record_progress()
+            if write.piece.ranks[0] == self._control.rank and index >= job.done_count:
+                self._control.call_deferred(write_piece, index, *write)
+            self._replicas.broadcast_piece(write.piece, shards.get(write.piece.key))
+        self._control.raise_deferred_error()
 
 
-def _copy_block(source: Tensors, block: Block) -> None:
-    block.values.copy_(block.select_values(source[block.key]))
+def _rebase_piece(piece: Piece, shard: torch.Tensor, origin: Copy, source: Copy) -> torch.Tensor:
+    values, result = piece.read_shard(shard), get_scratch("rebased", piece.element_count, piece.dtype, shard.device)
+    torch.sub(values, origin.read_piece(piece, shard.device), out=result)
+    result.add_(base := source.read_piece(piece, shard.device))
+    # An averaged value stays between two valid ones, so that a running variance cannot become negative.
+    return result.clamp(values.minimum(base), values.maximum(base)) if piece.spec.kind == Kind.AVERAGED else result

@@ -1,5 +1,6 @@
 """Selections of a tensor's elements that need no memory if they are regular."""
 
+from collections.abc import Sequence
 from math import prod
 from typing import NamedTuple
 
@@ -13,9 +14,19 @@ class StridedIndexes(NamedTuple):
     strides: list[int]
     offset: int
 
+    @property
+    def is_contiguous(self) -> bool:
+        entries = zip(self.shape, self.strides, compute_strides(self.shape), strict=True)
+        return all(size == 1 or stride == expected for size, stride, expected in entries)
+
 
 Indexes = StridedIndexes | slice | torch.Tensor
 """Elements of a flattened tensor. A tensor is a vector of indexes, or a mask."""
+
+
+def compute_strides(shape: Sequence[int]) -> list[int]:
+    """Return the strides of a contiguous tensor."""
+    return [prod(shape[dimension + 1 :]) for dimension in range(len(shape))]
 
 
 def compress_indexes(indexes: torch.Tensor) -> Indexes:
@@ -41,9 +52,11 @@ def compress_mask(mask: torch.Tensor) -> Indexes:
 
 
 def count_elements(shape: torch.Size, indexes: Indexes | None) -> int:
-    """Return the number of elements of a tensor that a result of compress_indexes selects. None selects all."""
+    """Return the number of elements of a tensor that `indexes`, which is no mask, selects. None selects all."""
     if isinstance(indexes, StridedIndexes):
         return prod(indexes.shape)
+    if isinstance(indexes, slice):
+        return int(indexes.stop - indexes.start)
     return (indexes if isinstance(indexes, torch.Tensor) else shape).numel()
 
 

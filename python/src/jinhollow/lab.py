@@ -21,15 +21,17 @@ from jinhollow.errors import LabRemovedError, RunEndedError
 from jinhollow.exchange import Load, ModelOptions, WeightExchange
 from jinhollow.leader import Leader
 from jinhollow.masters import MasterLookup
-from jinhollow.messages import RoundResult
+from jinhollow.messages import Round, RoundResult
 from jinhollow.optimizers import Optimizers
-from jinhollow.probe import Probe
+from jinhollow.probe import Probe, Scorer
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
-from jinhollow.schedule import Action, Options
+from jinhollow.schedule import Action, Options, Schedule
 from jinhollow.scheduler import RoundScheduler, unwrap_scheduler
 from jinhollow.shard import Shard, take_selected_shard
-from jinhollow.termination import EXIT_CODE, Interruption, watcher
+from jinhollow.synchronizer import Synchronizer
+from jinhollow.termination import Interruption, exit_process, watcher
+from jinhollow.transfers import Transfers
 from jinhollow.waiter import wait_until_current
 from jinhollow.weightstate import Contents
 
@@ -72,7 +74,7 @@ class Timings:
     """The seconds for which one round blocked the training loop."""
 
     publish_seconds: float = 0
-    """Copying the parameters to host memory."""
+    """Copying the round's fragment to host memory."""
     wait_seconds: float = 0
     """Waiting for the next certified model, including the upload and the download."""
     load_seconds: float = 0
@@ -162,6 +164,8 @@ class Lab:
         self._loss_count = 0
         self._hooks: list[RemovableHandle] = []
         self._leader: Leader | None = None
+        self._transfers: Transfers | None = None
+        self._load: Load | None = None  # until it is complete
         self._state, self._activity = _State.OPEN, _Activity.NONE
         self._exit_time = 0.0
         watcher.add_owner(self._close_after_signal)
@@ -169,20 +173,24 @@ class Lab:
             waiter = wait_until_current(self._control, client)
             model_options = ModelOptions(local, ties or {}, master_weights, recipe, model_directory)
             self._exchange = WeightExchange(self._optimizers, replicas, waiter, self._invalidate_weights, model_options)
+            self._transfers, fragments, scorer = self._exchange.transfers, self._exchange.fragments, None
+            self._exchange.load_frozen_tensors(waiter)
             if dataset is not None:
                 if not replicas.is_complete:
                     dataset.check_sharded_ranks(self._control.rank_count, is_model_parallel=replicas.is_model_parallel)
                 dataset.set_default_rank(self._control.rank, self._control.rank_count)
-            if waiter and self._exchange.host:
+            if waiter:
                 options = Options(
                     steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
                 )
-                self._leader = Leader(self._exchange.host, waiter, options, counts_steps=bool(self._schedulers))
-            scorer = self._leader.synchronizer.scorer if self._leader else None
-            self._probe = Probe(self._exchange.tensors.list_trained_parameters(), replicas, scorer) if probe else None
+                scorer = Scorer(waiter.client, fragments)
+                synchronizer = Synchronizer(waiter, self._transfers, scorer, counts_steps=bool(self._schedulers))
+                self._leader = Leader(Schedule(options, len(fragments)), synchronizer)
+            trained = self._exchange.tensors.list_trained_parameters()
+            self._probe = Probe(trained, fragments, replicas, scorer) if probe else None
             self._synchronize()
             if self._state == _State.TERMINATED:
-                raise SystemExit(EXIT_CODE)
+                exit_process()
         except BaseException:
             self.abort()
             raise
@@ -260,6 +268,8 @@ class Lab:
             self._hooks.pop().remove()
         if self._leader:
             self._leader.synchronizer.stop()
+        if self._transfers:
+            self._transfers.stop()
         watcher.remove_owner(self._close_after_signal)
 
     def __enter__(self) -> Self:
@@ -294,13 +304,19 @@ class Lab:
             return
         watcher.acknowledge_signal()
         self._control.is_connected = False
-        if self._leader and self._replicas.is_complete:
-            if self._activity == _Activity.STEP or self._leader.weights.pending_source:
-                self._exchange.end_step(0)  # The interrupted step or load has changed the weights.
+        if not (self._leader or (self._hooks and not self._replicas.is_complete)):
+            return
+        if self._activity == _Activity.STEP or self._load:
+            self._exchange.end_step(0)  # The interrupted step or load has changed the weights.
+        if self._leader:
             self._state = _State.OPEN  # An interrupted termination starts again.
-            self._run_actions()
-        elif self._leader:
-            self._leader.finish_upload()
+            return self._run_actions()
+        self._state = _State.TERMINATING
+        if self._load:
+            self._load_model()
+        if self.published_round < self.round == self._loaded_round:  # Rank 0 may ask for it.
+            self._exchange.take_snapshot(self.round)
+        self._exchange.transfers.stop()
 
     def _begin_step(self) -> None:
         if self._activity != _Activity.RUN_STEP and self._state == _State.OPEN:
@@ -331,9 +347,9 @@ class Lab:
             self._run_actions()
             if self._state != _State.OPEN and watcher.has_default_action:
                 watcher.remove_owner(self._close_after_signal)
-                raise SystemExit(EXIT_CODE)
+                exit_process()
         elif self._state == _State.TERMINATED and self._control.find_maximum(time.monotonic() >= self._exit_time):
-            raise SystemExit(EXIT_CODE)
+            exit_process()
 
     def _run_actions(self) -> None:
         action = Action.WAIT
@@ -349,6 +365,10 @@ class Lab:
                 timings.publish_seconds += time.monotonic() - action_time
             elif action == Action.LOAD:
                 self._load_model()
+                timings.load_seconds += time.monotonic() - action_time
+            elif action == Action.BACK_UP:
+                is_saved = self._exchange.back_up_snapshot(self.round)
+                self._call_leader(Leader.record_backup, is_saved)
                 timings.load_seconds += time.monotonic() - action_time
         if self._state == _State.TERMINATING:
             self._state = _State.TERMINATED
@@ -368,7 +388,7 @@ class Lab:
         if (leader := self._leader) and action is not None:
             open_round, submission = leader.schedule.view.round, leader.schedule.submission
             message = [action, open_round.number if open_round else 0, submission.round_number if submission else 0]
-            message.append(leader.weights.contents == Contents.CERTIFIED)
+            message.append(leader.schedule.weights.contents == Contents.CERTIFIED)
         action_value, *state = self._control.broadcast_integers(message)
         if action_value == Action.FAIL:
             self._raise_deferred_error()
@@ -390,11 +410,11 @@ class Lab:
 
     def _invalidate_weights(self, cause: str) -> None:
         if self._leader:
-            self._leader.weights.invalidate_weights(f"round {self.round}: {cause}")
+            self._leader.schedule.weights.invalidate_weights(f"round {self.round}: {cause}")
 
     def _publish_update(self) -> None:
         self._control.call_deferred(self._check_selected_shard)
-        has_changed = self._exchange.take_snapshot(self._leader.base if self._leader else None)
+        has_changed = self._exchange.take_snapshot(self.round)
         if self._call_leader(Leader.submit_snapshot, has_changed) and self._loss_count:
             self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
         self._loss_sum, self._loss_count = 0.0, 0
@@ -409,22 +429,22 @@ class Lab:
             )
 
     def _load_model(self) -> None:
+        self._load = load = self._control.broadcast_object(self._leader.describe_load() if self._leader else self._load)
+        assert load
         is_new_round, error = self.round > self._loaded_round, None
         if is_new_round:
-            self._follow_round()
-        load = self._leader.describe_load() if self._leader else None
-        with self._exchange.load_weights(self.round, load, is_new_round=is_new_round):
+            self._follow_round(load.round)
+        with self._exchange.load_weights(load, is_new_round=is_new_round):
             if is_new_round and self._evaluate and self._state == _State.OPEN:
                 error = self._evaluate_model(self._evaluate, load)
         self._call_leader(Leader.end_load)  # After a deferred error, the load counts as interrupted.
+        self._load = None
         self._log_results()
         # A single rank can abandon its evaluation and return from the step. Several are now out of step.
         if error and not (isinstance(error, Interruption) and self._control.rank_count == 1):
             raise error
 
-    def _follow_round(self) -> None:
-        open_round = self._control.broadcast_object(self._leader.schedule.round if self._leader else None)
-        assert open_round
+    def _follow_round(self, open_round: Round) -> None:
         shard = open_round.roster.compute_shard()
         for scheduler in self._schedulers:
             self._control.call_deferred(scheduler.set_model_step_count, open_round.model_step_count)
@@ -439,22 +459,15 @@ class Lab:
             self._probe.open_round(self.round)
         self._loaded_round, self.shard = self.round, shard
 
-    def _evaluate_model(
-        self, evaluate: Callable[[nn.Module, int], Evaluation], load: Load | None
-    ) -> BaseException | None:
+    def _evaluate_model(self, evaluate: Callable[[nn.Module, int], Evaluation], load: Load) -> BaseException | None:
         """Return the exception that this rank raises once the load is complete."""
         metrics, error = {}, None
-        try:
-            with self._exchange.hold_certified_weights(load):
-                try:
-                    with self._share_evaluation_error():
-                        metrics = _convert_evaluation(evaluate(self._model, self.round - 1))
-                except BaseException as raised:  # noqa: BLE001 - The caller raises it.
-                    error = raised
-        except Exception as restore_error:
-            if error:  # It has left the ranks out of step, so a sharded model cannot be restored.
-                raise error from restore_error
-            raise
+        with self._exchange.hold_certified_weights(load):
+            try:
+                with self._share_evaluation_error():
+                    metrics = _convert_evaluation(evaluate(self._model, self.round - 1))
+            except BaseException as raised:  # noqa: BLE001 - The caller raises it.
+                error = raised
         if metrics and self._leader and not self._control.has_deferred_error:
             if name := next(filter(metrics.__contains__, _LOSS_NAMES), None):
                 self.report_validation_loss(metrics[name])

@@ -1,16 +1,11 @@
-"""Connects the Schedule and the WeightState to the clock, the synchronizer and the host's copies, on rank 0."""
+"""Connects the Schedule to the clock and the synchronizer, on rank 0."""
 
 import time
 
-from jinhollow.backup import WeightBackup
-from jinhollow.exchange import HostWeights, Load
+from jinhollow.exchange import Load
 from jinhollow.reporter import logger
-from jinhollow.schedule import Action, Options, Schedule
+from jinhollow.schedule import Action, Schedule
 from jinhollow.synchronizer import Synchronizer
-from jinhollow.tensors import Tensors, is_finite
-from jinhollow.termination import watcher
-from jinhollow.waiter import NodeWaiter
-from jinhollow.weightstate import Source, WeightState
 
 # The leader waits in slices, so that no collective operation of another rank times out, and SIGTERM is noticed.
 _WAIT_SECONDS = 0.1
@@ -19,15 +14,8 @@ _WAIT_SECONDS = 0.1
 class Leader:
     """Only the training thread calls it."""
 
-    def __init__(self, host: HostWeights, waiter: NodeWaiter, options: Options, *, counts_steps: bool) -> None:
-        self.weights = WeightState()
-        self.schedule = Schedule(options, self.weights)
-        self.base: Tensors = {}
-        self._previous_base: Tensors | None = None  # until the load that follows the end of its round
-        self._snapshot = host.snapshot
-        self._backup: WeightBackup | None = None
-        waiter.is_starting = False
-        self.synchronizer = Synchronizer(waiter, host.binding, host.snapshot, counts_steps=counts_steps)
+    def __init__(self, schedule: Schedule, synchronizer: Synchronizer) -> None:
+        self.schedule, self.synchronizer = schedule, synchronizer
 
     def record_step(self, step_count: int | None) -> None:
         self.synchronizer.step_time = now = time.monotonic()
@@ -42,34 +30,14 @@ class Leader:
             self.synchronizer.submit_snapshot(self.schedule.submission)
 
     def choose_action(self) -> Action:
-        """Return what to do next, after blocking for at most _WAIT_SECONDS, or for the rest of a write to the base."""
-        if self.weights.pending_source:
-            self.weights.invalidate_weights("a load was interrupted")
-            self.end_load()
-        view, base = self.synchronizer.latest
-        if self.schedule.must_back_up_snapshot(view):
-            self._back_up_snapshot()
-        action = self.schedule.choose_action(time.monotonic(), view)
-        if view is self.schedule.view and base is not self.base:
-            self._previous_base, self.base = self.base, base
+        """Return what to do next, after blocking for at most _WAIT_SECONDS."""
+        action = self.schedule.choose_action(time.monotonic(), view := self.synchronizer.view)
         if action == Action.FAIL:
             assert view.error
             raise view.error
-        if action == Action.RETAIN_BASE:
-            self.synchronizer.retain_base()
-        elif action == Action.WAIT:
+        if action == Action.WAIT:
             self.synchronizer.wait_for_change(view, _WAIT_SECONDS)
         return action
-
-    def finish_upload(self) -> None:
-        """Terminate without reading or writing the module, whose shards are unavailable."""
-        if self.weights.has_unpublished_steps:
-            logger.warning("dropping %d steps: an exception has interrupted a sharded model", self.weights.step_count)
-        self.weights.forget_steps()
-        self.begin_termination()
-        while self.choose_action() == Action.WAIT:
-            watcher.record_progress()
-        self.synchronizer.stop(timeout=1)
 
     def submit_snapshot(self, has_changed: bool) -> bool:
         """Complete Action.PUBLISH, and report whether the snapshot is being published."""
@@ -78,27 +46,19 @@ class Leader:
             self.synchronizer.submit_snapshot(submission)
         return submission is not None
 
+    def record_backup(self, is_saved: bool) -> None:
+        self.schedule.record_backup(is_saved=is_saved)
+
     def describe_load(self) -> Load:
-        source = self.weights.pending_source
-        origins = {Source.STEPS_SINCE_SNAPSHOT: self._snapshot, Source.STEPS_SINCE_PREVIOUS_BASE: self._previous_base}
-        assert source
+        weights = self.schedule.weights
         return Load(
-            base=self.base,
-            is_certified=source == Source.BASE,
-            origin=origins.get(source),
-            backup=self._backup if source == Source.BACKUP else None,
+            number=weights.load_count,
+            round=self.schedule.round,
+            sources=weights.pending_sources,
+            base_numbers=[base.number for base in self.schedule.view.bases],
+            backup_flags=[fragment.backup_seconds is not None for fragment in weights.fragments],
             follows_refusal=self.schedule.follows_refusal,
         )
 
     def end_load(self) -> None:
-        self.weights.end_load()
-        self._previous_base, self._backup = None, self._backup if self.weights.has_backup else None
-
-    def _back_up_snapshot(self) -> None:
-        try:
-            if all(map(is_finite, self._snapshot.values())):
-                self._backup, self.weights.has_backup = None, False  # Only one file exists at a time.
-                self._backup = WeightBackup(self._snapshot)
-                self.weights.record_backup()
-        except OSError as error:
-            logger.warning("cannot back up the weights in TMPDIR, so a fault discards them: %s", error)
+        self.schedule.weights.end_load()

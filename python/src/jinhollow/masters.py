@@ -1,12 +1,13 @@
 """Copies loaded weights to the master weights from which an optimizer steps."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import torch
 from torch.optim import ASGD, Optimizer
 
 from jinhollow.errors import UnsupportedError
+from jinhollow.fragments import Piece
 from jinhollow.tensors import Tensors, get_local_shard, is_finite, is_plain
 
 MasterLookup = Callable[[torch.Tensor], torch.Tensor | None]
@@ -84,16 +85,24 @@ class MasterWeights:
             self._unexamined.remove(optimizer)
 
     @torch.no_grad()
-    def copy_parameters(self) -> None:
+    def copy_pieces(self, pieces: Iterable[Piece], *, is_temporary: bool = False) -> None:
+        """Copy some of this rank's pieces. The others keep the digits that their parameters lack.
+
+        With `is_temporary`, the parameters return to their values before the next step.
+        """
         for optimizer in self._deepspeed_optimizers:
-            optimizer.refresh_fp32_params()
+            if not is_temporary:
+                optimizer.refresh_fp32_params()
             if hasattr(optimizer, "empty_partition_cache"):  # Stage 3 keeps gathered copies of small parameters.
                 optimizer.empty_partition_cache()
-        for key, parameter in self._parameters.items():
-            masters = [optimizer.state.get(parameter, {}).get(name) for optimizer, name in self._state_keys]
-            for master in [self._lookup(parameter) if self._lookup else self._offloaded.get(key), *masters]:
-                if master is not None:
-                    get_local_shard(master).copy_(get_local_shard(parameter).reshape(get_local_shard(master).shape))
+        if not (self._lookup or ((self._offloaded or self._state_keys) and not is_temporary)):
+            return
+        for piece in pieces:
+            if (parameter := self._parameters.get(piece.key)) is not None:
+                masters = [optimizer.state.get(parameter, {}).get(name) for optimizer, name in self._state_keys]
+                for master in [self._lookup(parameter) if self._lookup else self._offloaded.get(piece.key), *masters]:
+                    if master is not None:
+                        piece.write_shard(get_local_shard(master), piece.read_shard(get_local_shard(parameter)))
 
 
 def _is_copy(master: torch.Tensor, parameter: torch.Tensor) -> bool:

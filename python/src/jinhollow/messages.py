@@ -6,6 +6,7 @@ Each time is a value of time.monotonic().
 import enum
 import math
 from dataclasses import dataclass, field
+from typing import Any
 
 from jinhollow.shard import Roster
 
@@ -26,10 +27,10 @@ class RoundResult:
 
 @dataclass(frozen=True)
 class Round:
-    """A round whose base, the certified weights that its update starts from, has been downloaded."""
+    """A round whose bases, the certified weights of each fragment, have been downloaded."""
 
     number: int
-    base_hash: str
+    base_hashes: tuple[str, ...]
     roster: Roster
     period_seconds: float
     is_paused: bool = False
@@ -40,6 +41,10 @@ class Round:
     model_step_count: int = 0
     """The outer steps from which the base descends. It is fetched only for a RoundScheduler."""
 
+    @property
+    def fragment_index(self) -> int:
+        return self.number % len(self.base_hashes)
+
 
 @dataclass(frozen=True)
 class Submission:
@@ -47,8 +52,6 @@ class Submission:
 
     round_number: int
     step_count: int
-    was_deferred: bool
-    """If so, the base must outlive the round unless the round has the update."""
 
 
 class UploadState(enum.Enum):
@@ -80,6 +83,8 @@ class NodeView:
     """The last time at which a current node had no newer model than the round's base."""
     is_superseded: bool = False
     """Whether the next model is being downloaded."""
+    bases: tuple[Any, ...] = ()
+    """The Base of each fragment of the round."""
     upload: Upload | None = None
     """The last upload, which may be that of an earlier round."""
     results: tuple[RoundResult, ...] = ()

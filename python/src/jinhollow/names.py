@@ -5,12 +5,12 @@ import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import prod
-from typing import Any
+from typing import Any, cast
 
 import torch
 from torch import nn
 
-from jinhollow.indexes import Indexes, compress_indexes, compress_mask
+from jinhollow.indexes import Indexes, StridedIndexes, compress_indexes, compress_mask, count_elements
 from jinhollow.tensors import Tensors, get_shape, list_references
 
 Shapes = Mapping[str, Sequence[int]]
@@ -38,6 +38,22 @@ class Part:
     key: str
     indexes: Indexes | None = None
     selection: Indexes = field(default_factory=lambda: slice(None))  # Python 3.11 refuses a slice as a default.
+
+    def convert_indexes(self, indexes: torch.Tensor) -> torch.Tensor:
+        """Return the module tensor's index of each index of the flattened network tensor, or -1."""
+        if self.indexes is None:
+            return indexes
+        if isinstance(self.selection, torch.Tensor):
+            is_held, indexes = self.selection[indexes], self.selection.cumsum(0)[indexes] - 1
+        else:
+            indexes = indexes - cast(slice, self.selection).indices(sys.maxsize)[0]
+            is_held = (indexes >= 0) & (indexes < count_elements(torch.Size(), self.indexes))
+        if isinstance(self.indexes, StridedIndexes):
+            coordinates = torch.stack(torch.unravel_index(indexes * is_held, self.indexes.shape), dim=1)
+            result = self.indexes.offset + (coordinates * indexes.new_tensor(self.indexes.strides)).sum(1)
+        else:
+            result = cast(torch.Tensor, self.indexes)[indexes * is_held].long()
+        return result.masked_fill_(~is_held, -1)
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """Decides when a Lab publishes, waits and loads. It reads no clock, does no I/O and touches no tensor."""
 
+import copy
 import enum
 import math
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ from jinhollow.messages import NodeView, Round, Submission, UploadState
 from jinhollow.reporter import logger
 from jinhollow.weightstate import Contents, Ending, WeightState
 
-# An update with fewer than steps_per_round steps is short until it has this fraction of a period of training. It would
+# An update with fewer than steps_per_round steps is short until it has this fraction of a cycle of training. It would
 # have the lab's full weight, so the other labs' updates could be clipped to its norm.
 _MIN_TRAINING_FRACTION = 1 / 3
 # By default close() waits for the round of its own update if the deadline is this near. Otherwise it waits only for
@@ -43,9 +44,9 @@ class Action(enum.IntEnum):
     PUBLISH = 2
     """Take a snapshot, and call record_snapshot."""
     LOAD = 3
-    """Write WeightState.pending_source, and call WeightState.end_load."""
-    RETAIN_BASE = 4
-    """Keep the synchronizer from overwriting the base, which the final load reads."""
+    """Write WeightState.pending_sources, and call WeightState.end_load."""
+    BACK_UP = 4
+    """Save the snapshot, which only this lab keeps and a fault would discard, and call record_backup."""
     FAIL = 5
     """Raise NodeView.error."""
 
@@ -77,7 +78,7 @@ class Update(enum.Enum):
 class Schedule:
     """`now` is always a value of the clock of the NodeView."""
 
-    def __init__(self, options: Options, weights: WeightState) -> None:
+    def __init__(self, options: Options, fragment_count: int) -> None:
         self.phase, self.update = Phase.TRAINING, Update.PENDING
         self.view = NodeView()
         """The last view of the present round."""
@@ -85,12 +86,12 @@ class Schedule:
         """The last one, which may be that of an earlier round."""
         self.follows_refusal = False
         """Whether the update before the present load was invalid, rejected, or clipped below _MIN_CLIP_FACTOR."""
-        self._options, self._weights, self._steps = options, weights, StepEstimate()
+        self._options, self.weights, self._steps = options, WeightState(fragment_count), StepEstimate()
         self._step_start_time: float | None = None
         self._has_stepped = False
         self._has_new_step = False  # since the last CONTINUE or load
         self._has_round_work = False  # Whether the loop has asked for work in the present round.
-        self._is_base_retained = False
+        self._backup_round, self._was_deferred = 0, False  # The latter describes `submission`.
         self._snapshot_time = self._close_time = self._termination_time = math.inf
 
     @property
@@ -107,17 +108,19 @@ class Schedule:
             seconds = self._steps.record_step(seconds, self.round.number, self.round.period_seconds, is_late=is_late)
             seconds = seconds if self._has_stepped else 0  # A job's first step may include a compilation.
             self._step_start_time, self._has_stepped = now, True
-        self._weights.record_steps(step_count or 0, seconds)
+        self.weights.record_steps(step_count or 0, seconds)
         self._has_new_step = self._has_round_work = True
 
     def record_snapshot(self, now: float, *, has_changed: bool) -> Submission | None:
         """Return the message for the synchronizer, or None if the snapshot is invalid or equals the base."""
-        if self._weights.contents == Contents.INVALID or not has_changed:
-            self._weights.forget_steps()
+        index = self.round.fragment_index
+        if self.weights.contents == Contents.INVALID or not has_changed:
+            self.weights.forget_steps(index)
             return None
-        self.submission = Submission(self.round.number, self._weights.step_count, self.update != Update.PENDING)
+        self.submission = Submission(self.round.number, self.weights.fragments[index].step_count)
+        self._was_deferred = self.update != Update.PENDING
         self.update, self._snapshot_time = Update.SUBMITTED, now
-        self._weights.record_snapshot()
+        self.weights.record_snapshot(index)
         if self.phase == Phase.CLOSING:
             self.phase = Phase.DRAINING
         return self.submission
@@ -132,16 +135,14 @@ class Schedule:
         if self.phase in (Phase.TRAINING, Phase.ENDING):
             self.phase = Phase.CLOSING if self.view.round else Phase.CLOSED
 
-    def must_back_up_snapshot(self, view: NodeView) -> bool:
-        """Report whether `view` ends a round whose snapshot only this lab keeps, so that a fault would discard it."""
-        if not self._has_next_round(view) or self.update != Update.SUBMITTED:
-            return False
-        assert view.round
-        upload = view.find_upload(self.round.number)  # The node has not checked the values of a late one.
-        is_valid = upload and upload.state == UploadState.QUEUED and self._classify_ending(view) != Ending.DISCARDED
-        return bool(is_valid) and view.round.base_hash == self.round.base_hash
+    def record_backup(self, *, is_saved: bool) -> None:
+        self._backup_round = self.round.number
+        if is_saved:
+            self.weights.record_backup(self.round.fragment_index)
 
     def choose_action(self, now: float, view: NodeView) -> Action:
+        if self.weights.pending_sources:  # An exception has interrupted it.
+            return Action.LOAD
         if not self._has_next_round(view):
             self.view = view
         if self.phase == Phase.TRAINING:
@@ -171,25 +172,26 @@ class Schedule:
             if not self.view.round or not isinstance(view.error, RunEndedError | LabRemovedError):
                 return Action.FAIL
             self.phase = Phase.ENDING
-            self._weights.start_base_load()
+            self.weights.start_base_load()
             return Action.LOAD
         if must_wait:
             return Action.WAIT
-        if self._weights.contents == Contents.INVALID:
-            self._weights.start_restore()
+        if self.weights.contents == Contents.INVALID:
+            self.weights.start_restore()
             return Action.LOAD
         return Action.PUBLISH if self._is_update_due(now) else Action.CONTINUE
 
     def _can_publish(self) -> bool:
         is_open = self.update in (Update.PENDING, Update.DEFERRED)
-        return is_open and self._weights.has_unpublished_steps and not self.round.is_paused
+        return is_open and self.weights.has_unpublished_steps and not self.round.is_paused
 
     def _has_all_steps(self) -> bool:
-        return self._weights.step_count >= (self._options.steps_per_round or math.inf)
+        return self.weights.step_count >= (self._options.steps_per_round or math.inf)
 
     def _is_update_short(self) -> bool:
-        min_seconds = _MIN_TRAINING_FRACTION * self.round.period_seconds
-        return not self._has_all_steps() and self._weights.training_seconds < min_seconds
+        cycle_seconds = min(self.round.number, len(self.weights.fragments)) * self.round.period_seconds
+        seconds = self.weights.fragments[self.round.fragment_index].training_seconds
+        return not self._has_all_steps() and seconds < _MIN_TRAINING_FRACTION * cycle_seconds
 
     def _is_last_step(self, now: float) -> bool:
         return now + self._steps.estimate_max_seconds(self.round.period_seconds) >= self.view.publish_time
@@ -222,10 +224,10 @@ class Schedule:
             return False
         # The next round's update may be due at its first step, so a skipped update trains until it is not short.
         must_train = self.update == Update.SKIPPED and self._is_update_short()
-        if not (self._options.overlap or must_train) or self._weights.contents == Contents.INVALID:
+        if not (self._options.overlap or must_train) or self.weights.contents == Contents.INVALID:
             return True
         # Steps on a stale model are bounded, so that a stalled network does not produce an oversized update.
-        if self._options.steps_per_round and 2 * self._weights.step_count >= self._options.steps_per_round - 1:
+        if self._options.steps_per_round and 2 * self.weights.step_count >= self._options.steps_per_round - 1:
             return True
         return now - self._snapshot_time >= self.round.period_seconds
 
@@ -241,24 +243,33 @@ class Schedule:
             return Ending.DISCARDED
         if self.update != Update.SUBMITTED:
             return Ending.MISSED if self.update == Update.PENDING else Ending.POSTPONED
-        assert self.submission
         is_missing = (result := view.find_result(self.round.number)) and result.reason == "missing"
-        return Ending.POSTPONED if self.submission.was_deferred and is_missing else Ending.SUBMITTED
+        return Ending.POSTPONED if self._was_deferred and is_missing else Ending.SUBMITTED
+
+    def _must_back_up_snapshot(self, view: NodeView) -> bool:
+        assert view.round
+        index, upload = self.round.fragment_index, view.find_upload(self.round.number)
+        # The node has not checked the values of a late update.
+        is_valid = upload and upload.state == UploadState.QUEUED and self._classify_ending(view) != Ending.DISCARDED
+        return bool(is_valid) and view.round.base_hashes[index] == self.round.base_hashes[index]
 
     def _enter_round(self, now: float, view: NodeView) -> Action:
         assert view.round
-        ending, is_rolled_back = Ending.MISSED, False
+        ending, index, is_rolled_back = Ending.MISSED, 0, False
         if self.view.round:
+            if self._backup_round < self.round.number and self._must_back_up_snapshot(view):
+                return Action.BACK_UP
             ending, is_rolled_back = self._classify_ending(view), view.round.rollback_round >= self.round.number
-            self.follows_refusal = self._was_refused(view)
+            self.follows_refusal, index = self._was_refused(view), self.round.fragment_index
         # Deferred steps belong to the next round, so close() publishes them.
         self._has_round_work = ending == Ending.POSTPONED and self.update != Update.FOREIGN
         if self._has_round_work:
             logger.info("round %d: the update was too short; its steps go into the next one", self.round.number)
             self.phase = Phase.CLOSING if self.phase == Phase.DRAINING else self.phase
-        self._weights.adopt_base(view.round.base_hash, ending, is_rolled_back=is_rolled_back)
-        self.view, self.update = view, Update.FOREIGN if view.round.was_published else Update.PENDING
-        self._snapshot_time = now
+        # A signal handler's exception must find either the whole transition or none of it.
+        weights, update = copy.deepcopy(self.weights), Update.FOREIGN if view.round.was_published else Update.PENDING
+        weights.adopt_bases(view.round.base_hashes, index, ending, is_rolled_back=is_rolled_back)
+        self.weights, self.view, self.update, self._snapshot_time = weights, view, update, now
         if view.round.is_paused:
             logger.warning("round %d: the labs have paused the run; training waits until it resumes", view.round.number)
         return Action.LOAD
@@ -269,22 +280,19 @@ class Schedule:
         if view.error and not isinstance(view.error, RunEndedError | LabRemovedError):
             return Action.FAIL
         if view.error:
-            if self._weights.has_unpublished_steps:
-                logger.warning("dropping %d steps, because %s", self._weights.step_count, view.error)
+            if self.weights.has_unpublished_steps:
+                logger.warning("dropping %d steps, because %s", self.weights.step_count, view.error)
             self.phase = Phase.CLOSED
-            self._weights.start_base_load()
+            self.weights.start_base_load()
             return Action.LOAD
         if self.phase == Phase.CLOSING and self._can_publish():
             return Action.PUBLISH
         is_terminating = self._termination_time < math.inf
         must_wait = now < (self._get_termination_deadline() if is_terminating else self._get_close_deadline())
-        if self.update == Update.SKIPPED and self._weights.has_unpublished_steps and (is_terminating or not must_wait):
+        if self.update == Update.SKIPPED and self.weights.has_unpublished_steps and (is_terminating or not must_wait):
             return Action.PUBLISH  # The deadline may be later than the advice.
         if must_wait:
             return Action.WAIT
-        if self.update == Update.SUBMITTED and not self._is_base_retained:
-            self._is_base_retained = True
-            return Action.RETAIN_BASE
         self._finish_close(now)
         return Action.LOAD
 
@@ -298,14 +306,14 @@ class Schedule:
         return min(stall_time, max(self._close_time, self._snapshot_time) + self.round.period_seconds)
 
     def _get_termination_deadline(self) -> float:
-        awaits_round = self.phase == Phase.CLOSING and self._weights.has_unpublished_steps
+        awaits_round = self.phase == Phase.CLOSING and self.weights.has_unpublished_steps
         deadline = self._termination_time + _TERMINATION_SECONDS if awaits_round else -math.inf
         return max(deadline, self._get_stall_time(_TERMINATION_SECONDS))
 
     def _get_close_deadline(self) -> float:
         """Return the time until which close() waits for the next round."""
         is_submitted, timeout = self.update == Update.SUBMITTED, self._options.close_timeout
-        has_waiting_steps = self.update in (Update.SKIPPED, Update.FOREIGN) and self._weights.has_unpublished_steps
+        has_waiting_steps = self.update in (Update.SKIPPED, Update.FOREIGN) and self.weights.has_unpublished_steps
         awaits_round = is_submitted or has_waiting_steps
         if not awaits_round and self.view.confirmation_time >= self._close_time:
             return -math.inf
@@ -324,7 +332,7 @@ class Schedule:
 
     def _finish_close(self, now: float) -> None:
         self.phase, self.follows_refusal = Phase.CLOSED, self._was_refused(self.view)
-        number, step_count = self.round.number, self._weights.step_count
+        number, step_count = self.round.number, self.weights.step_count
         if self.update == Update.SUBMITTED:
             assert self.submission
             upload = self.view.find_upload(number)
@@ -338,15 +346,19 @@ class Schedule:
             logger.warning("round %d: closing without the node's confirmation that no newer model exists", number)
         if step_count:
             logger.warning("round %d: closing with %d steps that are not published", number, step_count)
+        if (max_count := max(fragment.step_count for fragment in self.weights.fragments)) > self.weights.step_count:
+            logger.warning(
+                "round %d: the other fragments have up to %d steps that are not published", number, max_count
+            )
         if self.follows_refusal:
-            self._weights.invalidate_weights("the last update was refused")
-        self._weights.start_final_load()
+            self.weights.invalidate_weights("the last update was refused")
+        self.weights.start_final_load()
 
     def _check_final_weights(self) -> Action:
-        if self.view.round and self._weights.contents == Contents.INVALID:
-            self._weights.start_final_load()
+        if self.view.round and self.weights.contents == Contents.INVALID:
+            self.weights.start_final_load()
             return Action.LOAD
-        if self._weights.contents == Contents.TRAINED:
+        if self.weights.contents == Contents.TRAINED:
             logger.warning(
                 "round %d: the certified model has not moved since training began, "
                 "so the module keeps this lab's own weights, which are not certified",

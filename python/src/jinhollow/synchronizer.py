@@ -1,40 +1,37 @@
 """The background thread that transfers a Lab's updates and models."""
 
-import atexit
 import http
-import io
 import math
 import queue
-import tempfile
 import threading
 import time
 from concurrent import futures
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from http.client import HTTPResponse
 from typing import Any
 
-from jinhollow.binding import ModelBinding
 from jinhollow.client import Status
-from jinhollow.encoding import EncodedUpdate, iterate_data, read_shapes
+from jinhollow.encoding import EncodedUpdate
 from jinhollow.errors import ApiError, LabRemovedError
 from jinhollow.estimates import UploadEstimate
 from jinhollow.messages import NodeView, Round, RoundResult, Submission, Upload, UploadState
 from jinhollow.probe import Scorer
 from jinhollow.reporter import Reporter, logger
 from jinhollow.shard import read_roster
-from jinhollow.tensors import Tensors
+from jinhollow.transfers import Base, Transfers, running_threads
 from jinhollow.waiter import POLL_SECONDS, NodeWaiter, StoppedError, find_final_error, start_call
 
 # An upload that outlasts its round is cancelled after this fraction of a period. A shorter one gives the link's rate.
 _MIN_CANCELLED_UPLOAD_FRACTION = 1 / 4
 # After its last byte, an upload counts as making progress for the time that the node needs to store it at this rate.
 _MIN_STORED_BYTES_PER_SECOND = 50e6
-# A model of this size is downloaded into a temporary file, and then overwrites the previous base.
-_LARGE_BASE_BYTES = 128 << 20
 # A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
 _LAST_MODEL_TIMEOUT_SECONDS = 60.0
+
+
+def _list_hashes(status: Status) -> tuple[str, ...]:
+    return tuple(status.fragment_hashes or [status.model_hash])
 
 
 def _is_paused(status: Status, network: Any) -> bool:
@@ -42,57 +39,28 @@ def _is_paused(status: Status, network: Any) -> bool:
     return status.phase == "paused" or network["settings"]["state"] == "paused"
 
 
-def _write_data(file: io.BufferedIOBase, data: memoryview) -> None:
-    try:
-        file.write(data)
-        file.flush()
-    except OSError as error:  # It would count as a connection error, and be retried without end.
-        raise RuntimeError(
-            f"cannot store the model's download in {tempfile.gettempdir()}: {error}; "
-            "set TMPDIR to a directory with 4 free bytes per parameter"
-        ) from error
-
-
-_running_synchronizers: set["Synchronizer"] = set()
-
-
-# Handlers run in reverse order of registration, so this one follows any that the program registers for Lab.close.
-@atexit.register
-def _stop_synchronizers() -> None:
-    """The interpreter aborts if it finalizes while a daemon thread is inside a PyTorch operation."""
-    for synchronizer in list(_running_synchronizers):
-        synchronizer.stop()
-
-
 class Synchronizer:
     """Downloads each certified model and publishes each snapshot, retrying while the node is unavailable.
 
-    The messages also pass the two buffers between the threads, so neither needs a lock. A Submission gives this thread
-    the snapshot and the base, and the first NodeView of a later round returns the snapshot with that round's base.
+    A Submission gives this thread the snapshot, and the first NodeView of a later round returns it.
     """
 
-    def __init__(self, waiter: NodeWaiter, binding: ModelBinding, snapshot: Tensors, *, counts_steps: bool) -> None:
-        self.latest: tuple[NodeView, Tensors] = NodeView(), {}
-        """The newest view, and the base of its round. Rounds with equal `base_hash` share that object."""
+    def __init__(self, waiter: NodeWaiter, transfers: Transfers, scorer: Scorer, *, counts_steps: bool) -> None:
+        self.view = NodeView()
         self.step_time = -math.inf
         """Set by the training thread at each step."""
-        self.reporter, self.scorer = Reporter(waiter.client), Scorer(waiter.client, binding)
-        self._waiter, self._client, self._binding, self._snapshot = waiter, waiter.client, binding, snapshot
+        self.reporter, self._scorer, waiter.is_starting = Reporter(waiter.client), scorer, False
+        self._waiter, self._client, self._transfers = waiter, waiter.client, transfers
+        self._bases: dict[int, tuple[str, Base]] = {}  # by fragment, with its hash
         self._submissions: queue.SimpleQueue[Submission] = queue.SimpleQueue()
         self._upload_estimate: UploadEstimate | None = None
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._open_time, self._counts_steps = math.inf, counts_steps
         self._next_result_round = 0
-        self._base_claim = threading.Lock()  # Held from the start of an overwrite until its view, or by retain_base.
-        self._is_overwriting_base = False
         self._changed = threading.Condition()
         self._thread = threading.Thread(target=self._run, name="jinhollow", daemon=True)
         self._thread.start()
-        _running_synchronizers.add(self)
-
-    @property
-    def view(self) -> NodeView:
-        return self.latest[0]
+        running_threads[self.stop] = None
 
     def submit_snapshot(self, submission: Submission) -> None:
         self._submissions.put(submission)
@@ -101,13 +69,9 @@ class Synchronizer:
         with self._changed:
             self._changed.wait_for(lambda: self.view is not view, timeout)
 
-    def retain_base(self) -> None:
-        """Keep every base as it is from now on. If one is being overwritten, first wait for the view of its round."""
-        self._base_claim.acquire()
-
     def stop(self, timeout: float = 5) -> None:
         """Stop the thread after its request in flight, without waiting for a node that does not answer."""
-        _running_synchronizers.discard(self)
+        running_threads.pop(self.stop, None)
         if not self._waiter.stopped.is_set():
             self._waiter.stopped.set()
             deadline = time.monotonic() + timeout
@@ -124,17 +88,11 @@ class Synchronizer:
             pass
         except Exception as error:  # noqa: BLE001 - The training thread raises it.
             self._announce_view(error=error)
-            self._release_base()
 
-    def _announce_view(self, base: Tensors | None = None, **changes: Any) -> None:
+    def _announce_view(self, **changes: Any) -> None:
         with self._changed:
-            self.latest = replace(self.view, **changes), self.latest[1] if base is None else base
+            self.view = replace(self.view, **changes)
             self._changed.notify_all()
-
-    def _release_base(self) -> None:
-        if self._is_overwriting_base:
-            self._is_overwriting_base = False
-            self._base_claim.release()
 
     def _open_next_round(self, submission: Submission | None) -> Round | None:
         """Wait until the model of the view's round or a later one is certified, and announce the newest.
@@ -166,15 +124,13 @@ class Synchronizer:
                 network = self._waiter.retry_request(self._client.get_network)
                 if (
                     previous
-                    and previous.base_hash == status.model_hash
+                    and previous.base_hashes == _list_hashes(status)
                     and previous.is_paused
                     and _is_paused(status, network)
                 ):
                     awaited_round, has_newer_model = status.finalized_round + 1, False
                 else:
-                    is_missing = previous and RoundResult(previous.number, False, "missing") in results
-                    may_overwrite = submission is not None and not (submission.was_deferred and is_missing)
-                    changes = self._download_round(status, status_time, network, may_overwrite=may_overwrite)
+                    changes = self._download_round(status, status_time, network)
             if has_newer_model and not changes and not is_overdue:
                 self._waiter.stopped.wait(POLL_SECONDS)
                 continue
@@ -187,28 +143,28 @@ class Synchronizer:
             if changes or not has_newer_model:
                 changes["confirmation_time"] = request_time
             self._announce_view(**changes, results=self.view.results + tuple(results), error=error)
-            self._release_base()
             if error or "round" in changes:
                 self._open_time = time.monotonic()
                 return None if error else self.view.round
             results = []
 
-    def _download_round(
-        self, status: Status, status_time: float, network: Any, *, may_overwrite: bool
-    ) -> dict[str, Any]:
+    def _download_round(self, status: Status, status_time: float, network: Any) -> dict[str, Any]:
         """Return the arguments of _announce_view for the round after the finalized one, or none without its base."""
         self._announce_view(is_superseded=True)
         try:
             fetch_step_count = partial(self._client.get_model_step_count, status.finalized_round)
             model_step_count = self._waiter.retry_request(fetch_step_count) if self._counts_steps else 0
-            base = self._download_base(status, may_overwrite=may_overwrite)
+            for index, base_hash in enumerate(_list_hashes(status)):
+                if index not in self._bases or self._bases[index][0] != base_hash:
+                    download = partial(self._download_fragment, status.finalized_round, index)
+                    self._bases[index] = base_hash, self._waiter.retry_request(download)
         except ApiError as error:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
                 return {}
             raise
         open_round = Round(
             number=status.finalized_round + 1,
-            base_hash=status.model_hash,
+            base_hashes=_list_hashes(status),
             roster=read_roster(network["members"], status.participant),
             period_seconds=status.round_period_seconds,
             is_paused=_is_paused(status, network),
@@ -222,39 +178,13 @@ class Synchronizer:
             )
             self._next_result_round = open_round.number
         changes = {"publish_time": math.inf, "last_publish_time": math.inf, "is_superseded": False}
-        return changes | {"base": base, "round": open_round} | self._read_advice(open_round, status, status_time)
+        bases = tuple(base for _, base in self._bases.values())
+        return changes | {"bases": bases, "round": open_round} | self._read_advice(open_round, status, status_time)
 
-    def _download_base(self, status: Status, *, may_overwrite: bool) -> Tensors:
-        view, previous_base = self.latest
-        if view.round and view.round.base_hash == status.model_hash:
-            return previous_base
-
-        def open_model() -> AbstractContextManager[HTTPResponse]:
-            self._download_start_time = time.monotonic()
-            return self._client.open_model(status.finalized_round, POLL_SECONDS)
-
-        def download_into_memory() -> Tensors:
-            with open_model() as stream:
-                return self._binding.read_base(stream, read_shapes(stream), self._binding.allocate_base())
-
-        if sum(tensor.nbytes for tensor in self._snapshot.values()) < _LARGE_BASE_BYTES:
-            return self._waiter.retry_request(download_into_memory)
-        with tempfile.TemporaryFile() as file:
-
-            def download_into_file() -> dict[str, list[int]]:
-                file.seek(0)
-                with open_model() as stream:
-                    for data in iterate_data(stream, shapes := read_shapes(stream)):
-                        if self._waiter.stopped.is_set():
-                            raise StoppedError
-                        _write_data(file, data)
-                return shapes
-
-            shapes = self._waiter.retry_request(download_into_file)
-            file.seek(0)
-            self._is_overwriting_base = may_overwrite and self._base_claim.acquire(blocking=False)
-            base = previous_base if self._is_overwriting_base else self._binding.allocate_base()
-            return self._binding.read_base(file, shapes, base)
+    def _download_fragment(self, round_number: int, index: int) -> Base:
+        self._download_start_time = time.monotonic()
+        with self._client.open_fragment(round_number, index, POLL_SECONDS) as stream:
+            return self._transfers.download_fragment(index, stream, self._waiter.stopped)
 
     def _read_advice(self, open_round: Round, status: Status, status_time: float) -> dict[str, Any]:
         if not status.current or status.round != open_round.number:
@@ -291,8 +221,10 @@ class Synchronizer:
                 return None
 
     def _publish_snapshot(self, open_round: Round, submission: Submission) -> None:
-        scores = self.scorer.get_scores(open_round.number - 1)
-        update = self._binding.encode_update(self.latest[1], self._snapshot, submission.step_count, scores)
+        index, scores = open_round.fragment_index, self._scorer.get_scores(open_round.number - len(self._bases))
+        update = self._transfers.encode_update(
+            open_round.number, index, self.view.bases[index], submission.step_count, scores
+        )
 
         def upload_update() -> UploadState:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.

@@ -1,14 +1,20 @@
 """Finds and inspects the tensors of a module, which may be wrapped or sharded."""
 
+import mmap
+import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import torch
 from torch import nn
 from torch.nn.parallel import DataParallel, DistributedDataParallel
 
+from jinhollow.indexes import compute_strides
+
 Tensors = dict[str, torch.Tensor]
+HOST = torch.device("cpu")
+_scratch = threading.local()
 
 # The attributes under which torch.compile and checkpoint_wrapper keep the original module.
 _WRAPPED_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
@@ -73,24 +79,34 @@ def get_local_shard(tensor: torch.Tensor) -> torch.Tensor:
     return getattr(tensor, "ds_tensor", getattr(tensor, "_local_tensor", tensor))
 
 
-class ShardLocation(NamedTuple):
-    """`values` are the elements from `offsets` on of the whole tensor, if that is viewed with `shape`."""
+class Box(NamedTuple):
+    """A shard: `size` elements from `offsets` on, if the whole tensor is viewed with `shape`."""
 
-    values: torch.Tensor
     offsets: tuple[int, ...]
+    size: tuple[int, ...]
     shape: tuple[int, ...]
 
+    def convert_indexes(self, indexes: torch.Tensor) -> torch.Tensor:
+        """Return the flattened shard's index of each index of the flattened tensor, or -1. -1 stays -1."""
+        result, is_held = torch.zeros_like(indexes), indexes >= 0
+        for offset, size, stride in zip(self.offsets, self.size, compute_strides(self.shape), strict=True):
+            coordinates, indexes = indexes // stride - offset, indexes % stride
+            result, is_held = result * size + coordinates, is_held & (coordinates >= 0) & (coordinates < size)
+        return result.masked_fill_(~is_held, -1)
 
-def locate_shard(tensor: Any) -> ShardLocation:
-    """Return a writable view of this rank's part of `tensor`, with at least one dimension."""
+
+def locate_shard(tensor: Any) -> tuple[torch.Tensor, Box]:
+    """Return a writable view of this rank's part of `tensor`, with at least one dimension, and its position."""
     values = get_local_shard(tensor).detach()
     if hasattr(tensor, "ds_tensor"):  # The flattened tensor is padded to equal partitions.
         start = torch.distributed.get_rank(tensor.ds_process_group) * len(values)
-        return ShardLocation(values[: max(tensor.ds_numel - start, 0)], (start,), (tensor.ds_numel,))
-    if tensor.dim() == 0:
-        return ShardLocation(values[None], (0,), (1,))
-    offsets = tensor.__create_chunk_list__()[0].offsets if is_sharded(tensor) else [0] * tensor.dim()
-    return ShardLocation(values, tuple(offsets), tuple(tensor.shape))
+        values, offsets, shape = values[: max(tensor.ds_numel - start, 0)], [start], [tensor.ds_numel]
+    elif tensor.dim() == 0:
+        values, offsets, shape = values[None], [0], [1]
+    else:
+        offsets = tensor.__create_chunk_list__()[0].offsets if is_sharded(tensor) else [0] * tensor.dim()
+        shape = tensor.shape
+    return values, Box(tuple(offsets), tuple(values.shape), tuple(shape))
 
 
 def supports_arithmetic(tensor: torch.Tensor) -> bool:
@@ -172,6 +188,21 @@ def _select_bytes(mask: torch.Tensor, tensor: torch.Tensor, offset: int) -> torc
     """Return the view of `mask`, which has one element per byte, for a `tensor` that starts at `offset`."""
     strides = [stride * tensor.itemsize for stride in tensor.stride()]
     return mask.as_strided([*tensor.shape, tensor.itemsize], [*strides, 1], offset)
+
+
+def allocate_bytes(byte_count: int) -> torch.Tensor:
+    """Return whole pages of host memory, which return to the system with the tensor, and which a fork does not copy."""
+    with torch.inference_mode(False):
+        return torch.frombuffer(mmap.mmap(-1, max(byte_count, 1)), dtype=torch.uint8)
+
+
+def get_scratch(name: str, length: int, dtype: torch.dtype, device: torch.device = HOST) -> torch.Tensor:
+    """Return a vector that is valid until this thread asks for `name` again. Temporaries would fragment the heap."""
+    if device != HOST:
+        return torch.empty(length, dtype=dtype, device=device)
+    if len(vars(_scratch).get(name, ())) < length * dtype.itemsize:
+        setattr(_scratch, name, allocate_bytes(length * dtype.itemsize))
+    return cast(torch.Tensor, getattr(_scratch, name)[: length * dtype.itemsize].view(dtype))
 
 
 class HostCopy:

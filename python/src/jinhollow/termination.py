@@ -5,6 +5,8 @@ thread is in native code. So a handler is installed only where the signal has it
 install its own at any time. A watchdog thread reads the socket, and reaches the main thread with SIGURG.
 """
 
+import atexit
+import gc
 import math
 import os
 import signal
@@ -13,6 +15,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NoReturn
 
 EXIT_CODE = 128 + signal.SIGTERM
 # The time that a step has to notice the signal. The rest of 10 s is for the next round and the process's exit.
@@ -26,7 +29,13 @@ _SIGNALS = (signal.SIGTERM, signal.SIGURG) if os.name == "posix" else ()
 
 
 class Interruption(SystemExit):
-    """Raised in a main thread that has not noticed SIGTERM in time."""
+    """Raised in a program with a handler whose main thread has not noticed SIGTERM in time."""
+
+
+def exit_process() -> NoReturn:
+    """Raise SystemExit, and skip the interpreter's last collections, which take seconds once PyTorch is loaded."""
+    atexit.register(gc.freeze)
+    raise SystemExit(EXIT_CODE)
 
 
 class _Watcher:
@@ -115,6 +124,8 @@ class _Watcher:
                 self.end_termination()
             elif time.monotonic() >= self._signal_time + _INTERRUPT_SECONDS:
                 self.acknowledge_signal()
+                if self.has_default_action:
+                    exit_process()
                 raise Interruption(EXIT_CODE)
 
     def _run_watchdog(self, sockets: object) -> None:

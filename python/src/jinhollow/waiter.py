@@ -14,7 +14,7 @@ from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
 from jinhollow.reporter import REQUEST_ERRORS, enable_default_logging, logger
 from jinhollow.shard import Roster, Shard, read_roster
-from jinhollow.termination import EXIT_CODE, watcher
+from jinhollow.termination import exit_process, watcher
 
 POLL_SECONDS = 0.5
 _HEDGE_SECONDS = 1.0
@@ -117,7 +117,7 @@ class NodeWaiter:
 
     def _is_stopped(self) -> bool:
         if self.is_starting and watcher.poll_signal():
-            raise SystemExit(EXIT_CODE)
+            exit_process()
         return self.stopped.is_set()
 
     def _is_permanent(self, error: Exception) -> bool:

@@ -8,7 +8,6 @@ import safetensors.torch
 import torch
 from torch import nn
 
-from jinhollow.binding import ModelBinding
 from jinhollow.declarations import (
     DeclaredTensors,
     Kind,
@@ -19,17 +18,18 @@ from jinhollow.declarations import (
     find_unsaved_keys,
     merge_declarations,
 )
+from jinhollow.fragments import Fragment, list_all_rows
 from jinhollow.recipe import list_base_tensors
 from jinhollow.replicas import check_unsharded
 from jinhollow.reporter import logger
 from jinhollow.tensors import (
     TensorReference,
-    allow_inplace_update,
     find_unique_references,
     is_finite,
     is_integral,
     is_plain,
     list_references,
+    locate_shard,
     remove_internal_overlap,
 )
 
@@ -117,12 +117,13 @@ def load_model(
     kinds = {name: kinds.get(targets.get(name, name), Kind.TRAINED) for name in [*kinds, *targets]}
     manifest = Manifest(shapes, kinds, targets).add_ties(ties or {})
     declared = DeclaredTensors(model, manifest, local)
-    binding = ModelBinding(merge_declarations(manifest, [declared.declaration], local))
-    values = binding.allocate_tensors(binding.specs)
-    for name in shapes:
-        binding.assign_tensor(name, weights.pop(name), values)
-    for key, tensor in declared.get_tensors(declared.shared | declared.frozen).items():
-        if key in values:
-            remove_internal_overlap(tensor)
-            with allow_inplace_update(tensor):
-                tensor.copy_(values[key])
+    declaration = merge_declarations(manifest, [declared.declaration], local)
+    tensors = declared.get_tensors(declared.shared | declared.frozen)
+    holders = {key: {locate_shard(tensor)[1]: [0]} for key, tensor in tensors.items()}
+    for key in declaration.specs:
+        remove_internal_overlap(tensors[key])
+    for name, blocks in Fragment(declaration, holders, list_all_rows(declaration), set(Kind)).blocks.items():
+        for elements, pieces in blocks if declaration.sources[name].is_loaded else []:
+            for piece in pieces:
+                values = piece.read_block(weights[name].view(-1)[elements.start : elements.stop])
+                piece.write_shard(locate_shard(tensors[piece.key])[0], values)

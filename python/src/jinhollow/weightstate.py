@@ -1,11 +1,8 @@
-"""Tracks what the tensors that a round carries hold, and chooses the source of each load.
-
-It touches no tensor, and knows neither round numbers nor the time. So it applies to any set of tensors that is
-published and loaded as a unit, however many rounds lie between two of its updates.
-"""
+"""Tracks what the fragments of a model hold, and chooses the sources of each load. It touches no tensor."""
 
 import enum
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 
 from jinhollow.reporter import logger
 
@@ -14,15 +11,15 @@ _MAX_FAULTY_ROUND_COUNT = 2
 
 class Contents(enum.Enum):
     CERTIFIED = enum.auto()
-    """Exactly the base."""
+    """Exactly the bases."""
     TRAINED = enum.auto()
-    """The base plus local steps."""
+    """The bases plus local steps."""
     INVALID = enum.auto()
     """Values from which no update may be computed. They are replaced as soon as possible."""
 
 
 class Source(enum.Enum):
-    """What a load writes."""
+    """What a load writes to a fragment."""
 
     BASE = enum.auto()
     OWN = enum.auto()
@@ -47,101 +44,134 @@ class Ending(enum.Enum):
     """The update was refused, and may be a divergence; or a rollback has undone the model that they started from."""
 
 
-@dataclass(frozen=True)
-class _Work:
+_REBASED_SOURCES = {Ending.POSTPONED: Source.STEPS_SINCE_PREVIOUS_BASE, Ending.SUBMITTED: Source.STEPS_SINCE_SNAPSHOT}
+
+
+@dataclass
+class FragmentState:
+    base_hash: str | None = None
     step_count: int = 0
-    seconds: float = 0
+    """The steps since its last snapshot."""
+    training_seconds: float = 0
+    """The duration of the steps that its next update contains."""
+    backup_seconds: float | None = None
+    """That of the steps in its backup, if it has one."""
 
 
 class WeightState:
-    def __init__(self) -> None:
+    def __init__(self, fragment_count: int) -> None:
+        self.fragments = [FragmentState() for _ in range(fragment_count)]
         self.contents = Contents.INVALID
-        self.pending_source: Source | None = None
-        """Set from the start of a load until end_load. `contents` already describes its result."""
-        self.step_count = 0
-        """The steps since the last snapshot."""
-        self.training_seconds = 0.0
-        """The duration of the steps that the next update contains."""
-        self.has_backup = False
-        self._submitted = _Work()  # in the snapshot on the present base
-        self._backup_seconds = 0.0
-        self._faulty_round_count = 0  # since the backup
+        self.pending_sources: list[Source] = []
+        """By fragment, from the start of a load until end_load. `contents` already describes its result."""
+        self.load_count = 0
+        self._submitted = FragmentState()  # as of the snapshot of the present round
+        self._faulty_round_count = 0  # since the last backup
         self._has_fault = False  # in the present round
-        self._base_hash: str | None = None
         self._has_base_moved = False
+
+    @property
+    def step_count(self) -> int:
+        """The steps that no fragment has published or dropped."""
+        return min(fragment.step_count for fragment in self.fragments)
 
     @property
     def has_unpublished_steps(self) -> bool:
         return self.contents == Contents.TRAINED and self.step_count > 0
 
+    @property
+    def has_backup(self) -> bool:
+        return any(fragment.backup_seconds is not None for fragment in self.fragments)
+
     def record_steps(self, step_count: int, seconds: float) -> None:
+        if self.pending_sources:
+            self.invalidate_weights("a step has followed an interrupted load")
         if self.contents != Contents.INVALID:
             self.contents = Contents.TRAINED
-            self.step_count += step_count
-            self.training_seconds += seconds
+            for fragment in self.fragments:
+                fragment.step_count += step_count
+                fragment.training_seconds += seconds
 
-    def record_snapshot(self) -> None:
-        self._submitted = _Work(self.step_count, self.training_seconds)
-        self.forget_steps()
+    def record_snapshot(self, index: int) -> None:
+        self._submitted = replace(self.fragments[index])
+        self.forget_steps(index)
 
-    def forget_steps(self) -> None:
-        self.step_count, self.training_seconds = 0, 0
+    def forget_steps(self, index: int) -> None:
+        self.fragments[index].step_count, self.fragments[index].training_seconds = 0, 0
 
-    def record_backup(self) -> None:
+    def record_backup(self, index: int) -> None:
         """Record that the snapshot of a round that did not move the base has been saved."""
-        self.has_backup, self._backup_seconds, self._faulty_round_count = True, self._submitted.seconds, 0
+        self.fragments[index].backup_seconds, self._faulty_round_count = self._submitted.training_seconds, 0
 
     def invalidate_weights(self, cause: str) -> None:
         if self.contents != Contents.INVALID:
             source = "weights of the last valid update" if self.has_backup else "certified weights"
             logger.warning("%s; continuing from the %s", cause, source)
-        self.contents, self._has_fault = Contents.INVALID, True
-        self.forget_steps()
+        self.contents, self._has_fault, self.pending_sources = Contents.INVALID, True, []
+        for index in range(len(self.fragments)):
+            self.forget_steps(index)
 
-    def adopt_base(self, base_hash: str, ending: Ending, *, is_rolled_back: bool = False) -> None:
-        """Start the load that follows the end of an update."""
-        has_moved, submitted, self._submitted = base_hash != self._base_hash, self._submitted, _Work()
-        self._has_base_moved |= has_moved and self._base_hash is not None
+    def adopt_bases(
+        self, base_hashes: Sequence[str], index: int, ending: Ending, *, is_rolled_back: bool = False
+    ) -> None:
+        """Start the load that follows the end of an update of fragment `index`."""
+        sources, submitted, self._submitted = [], self._submitted, FragmentState()
+        for fragment, base_hash in zip(self.fragments, base_hashes, strict=True):
+            sources.append(Source.OWN if base_hash == fragment.base_hash else Source.BASE)
+            self._has_base_moved |= fragment.base_hash not in (base_hash, None)
+            if base_hash != fragment.base_hash or is_rolled_back:
+                fragment.base_hash, fragment.backup_seconds = base_hash, None
         self._faulty_round_count += self._has_fault or ending == Ending.DISCARDED
-        self._base_hash, self._has_fault = base_hash, False
-        self.has_backup &= not has_moved and not is_rolled_back
-        if self.contents == Contents.TRAINED and ending != Ending.DISCARDED:
-            if ending == Ending.POSTPONED:
-                self.step_count += submitted.step_count
-            if ending == Ending.POSTPONED or not has_moved:
-                self.training_seconds += submitted.seconds
-            if not has_moved:  # The next update is again the base minus the weights, so it contains the last one.
-                return self._start_load(Source.OWN)
-            if self.step_count and ending == Ending.POSTPONED:
-                return self._start_load(Source.STEPS_SINCE_PREVIOUS_BASE)
-            if self.step_count and ending == Ending.SUBMITTED:
-                return self._start_load(Source.STEPS_SINCE_SNAPSHOT)
-        if self.has_unpublished_steps:
-            logger.warning("dropping %d steps that are not in the certified model", self.step_count)
-        return self.start_restore()
+        fragment, self._has_fault = self.fragments[index], False
+        if self.contents != Contents.TRAINED or ending == Ending.DISCARDED:
+            self._warn_of_dropped_steps(self.step_count)
+            return self.start_restore()
+        if ending == Ending.POSTPONED:
+            fragment.step_count += submitted.step_count
+        # If the base has not moved, the next update is again the base minus the weights, so it contains the last one.
+        if ending == Ending.POSTPONED or sources[index] == Source.OWN:
+            fragment.training_seconds += submitted.training_seconds
+        if sources[index] == Source.BASE and fragment.step_count:
+            sources[index] = _REBASED_SOURCES.get(ending, Source.BASE)
+        entries = zip(self.fragments, sources, strict=True)
+        self._warn_of_dropped_steps(max(one.step_count * (source == Source.BASE) for one, source in entries))
+        return self._start_load(sources)
 
     def start_restore(self) -> None:
-        """Start a load of the backup, or of the base if there is none or it has not ended the faults."""
+        """Start a load of each backup, or of the base if there is none or they have not ended the faults."""
         if self.has_backup and self._faulty_round_count > _MAX_FAULTY_ROUND_COUNT:
             logger.warning("dropping the work of the earlier rounds, which may cause the faults")
-            self.has_backup = False
-        self._start_load(Source.BACKUP if self.has_backup else Source.BASE)
+            for fragment in self.fragments:
+                fragment.backup_seconds = None
+        self._start_load(self._list_restored_sources())
 
     def start_base_load(self) -> None:
-        self._start_load(Source.BASE)
+        self._start_load([Source.BASE] * len(self.fragments))
 
     def start_final_load(self) -> None:
-        """Start a load of the base, or of this lab's own valid weights if no base has any work of its lifetime."""
-        if self._has_base_moved or (self.contents != Contents.TRAINED and not self.has_backup):
-            self._start_load(Source.BASE)
+        """Start a load of the bases, or of this lab's own valid weights if no base has any work of its lifetime."""
+        if self._has_base_moved:
+            self.start_base_load()
         else:
-            self._start_load(Source.OWN if self.contents == Contents.TRAINED else Source.BACKUP)
+            is_trained = self.contents == Contents.TRAINED
+            self._start_load([Source.OWN] * len(self.fragments) if is_trained else self._list_restored_sources())
 
     def end_load(self) -> None:
-        self.pending_source = None
+        self.pending_sources = []
 
-    def _start_load(self, source: Source) -> None:
-        self.pending_source = source
-        self.contents = Contents.CERTIFIED if source == Source.BASE else Contents.TRAINED
-        if source in (Source.BASE, Source.BACKUP):
-            self.step_count, self.training_seconds = 0, self._backup_seconds if source == Source.BACKUP else 0
+    def _list_restored_sources(self) -> list[Source]:
+        return [Source.BASE if fragment.backup_seconds is None else Source.BACKUP for fragment in self.fragments]
+
+    def _warn_of_dropped_steps(self, step_count: int) -> None:
+        if step_count:
+            logger.warning("dropping %d steps that are not in the certified model", step_count)
+
+    def _start_load(self, sources: list[Source]) -> None:
+        self.contents = Contents.CERTIFIED if set(sources) == {Source.BASE} else Contents.TRAINED
+        self.pending_sources, self.load_count = sources, self.load_count + 1
+        for fragment, source in zip(self.fragments, sources, strict=True):
+            if source in (Source.BASE, Source.BACKUP):
+                fragment.step_count, fragment.training_seconds = (
+                    0,
+                    (source == Source.BACKUP and fragment.backup_seconds) or 0,
+                )

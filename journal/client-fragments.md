@@ -1,0 +1,40 @@
+# The client's copies of a model in fragments
+
+## Problem
+
+Rank 0 held the base and the snapshot of the whole model, 8 bytes per float32 parameter beside the probe's 2, and every transfer between it and the
+other ranks blocked the loop. The target was 6 bytes divided among the ranks, and a loop that a round blocks for at most 1% of its period.
+
+## Where the base is
+
+The snapshot and the probe take all 6 bytes of an unsplit float32 model, so the base and the download cannot be in memory.
+
+| Option | Result |
+|---|---|
+| No copy: stream the base from the node during the upload, and turn the snapshot into `new base - snapshot` during the download | Not built. A third transfer per round. A restore after NaN, `evaluate` and `close()` would need the node, although `close()` promises certified weights when that is down. A cut download leaves a half-converted snapshot |
+| Each rank reads its rows from the node with `Range` | Not built. Only rank 0 has the token, and a node's API listens on loopback by default |
+| An immutable temporary file per fragment, version and rank, which rank 0 fills through Gloo in the background | Chosen. It costs 4 + 4/F bytes of disk per parameter, where a large download already took 4 |
+
+Immutable files deleted the overwrite of the base in place with its lock, the action that kept `close()` from it, the size threshold, and the separate
+backup class. The backup and the weights that wait during `evaluate` are such files too. The page cache is not counted: the kernel can reclaim it, except on `tmpfs`.
+
+Replicas are not divided further. Rank 0 of a DDP job can then still publish alone after an exception.
+
+## Pieces
+
+A fragment is rows of the network's tensors, and a rank has boxes of the module's, which Transformers may have joined or transposed. A piece is the
+intersection of one block of rows with one shard. Ranges, column shards and transposes are slices or strides. Anything else computes its indexes at each use, because keeping them takes 16 bytes per element.
+
+A load computes a piece before it writes it, and counts the finished ones, so a signal handler's exception [no longer costs steps](bugs/bug-interrupted-load-drops-steps.md).
+Only the loaded pieces reach the master weights. Copying all would round the others F times per update.
+
+## The schedule
+
+Each fragment counts its own steps, and `steps_per_round` applies to the smallest count. With one fragment that is the earlier rule, and its tests did not change.
+
+`close()` publishes one fragment. Publishing all would hold the GPUs for F periods, and would move the end of `while lab.round <= 100`. It costs the lab (F-1)/2 rounds of steps on average, once.
+
+## Cost
+
+The package grew from 5,863 to about 6,300 lines, against the aim of not growing: about 300 for the pieces and the relay, and 140 for the fixes of SIGTERM and of data shards.
+[Performance](../docs/performance.md#pytorch-client) has the times and the memory.

@@ -1,0 +1,86 @@
+"""A rank's copies of the pieces that it owns of one fragment: in host memory, or in a temporary file."""
+
+import tempfile
+import threading
+import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+
+from jinhollow.fragments import Piece
+from jinhollow.tensors import HOST, allocate_bytes, get_scratch
+
+
+class StorageError(RuntimeError):
+    """An OSError of a temporary file, which would count as a connection error and be retried without end."""
+
+
+class HostBuffer:
+    """Copies between it and a GPU do not block the host, if it `is_pinned`."""
+
+    def __init__(self, byte_count: int, *, is_pinned: bool) -> None:
+        self.memory = allocate_bytes(byte_count).zero_()  # PyTorch would round a pinned size up to a power of two.
+        self._events: dict[torch.device, Any] = {}
+        if is_pinned:
+            runtime: Any = torch.cuda.cudart()
+            torch.cuda.check_error(runtime.cudaHostRegister(self.memory.data_ptr(), len(self.memory), 1))  # portable
+            weakref.finalize(self, runtime.cudaHostUnregister, self.memory.data_ptr()).atexit = False
+
+    def write_piece(self, piece: Piece, values: torch.Tensor) -> None:
+        self.memory[piece.byte_range].view(piece.dtype).copy_(values, non_blocking=values.is_cuda)
+        if values.is_cuda:
+            self._events[values.device] = torch.cuda.current_stream(values.device).record_event()
+
+    def read_piece(self, piece: Piece, device: torch.device = HOST) -> torch.Tensor:
+        """The caller must not change the result."""
+        for event_device, event in list(self._events.items()):
+            with torch.cuda.device(event_device):
+                event.synchronize()
+        return self.memory[piece.byte_range].view(piece.dtype).to(device, non_blocking=device.type == "cuda")
+
+
+class HostFile:
+    """Any thread may call it. The file is deleted with the object."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        with self._use_file():
+            self._file = tempfile.TemporaryFile()  # noqa: SIM115 - It lives as long as this object.
+        weakref.finalize(self, self._file.raw.close).atexit = False
+
+    def write_piece(self, piece: Piece, values: torch.Tensor) -> None:
+        if (values.device, values.dtype) != (HOST, piece.dtype):
+            values = get_scratch("file", piece.element_count, piece.dtype).copy_(values)
+        data = values.contiguous().view(torch.uint8).numpy().data
+        with self._use_file():
+            self._file.seek(piece.offset)
+            self._file.write(data)
+            self._file.flush()
+
+    def read_piece(self, piece: Piece, device: torch.device = HOST) -> torch.Tensor:
+        """A result on the host is valid until this thread's next call of any HostFile."""
+        if device.type == "cuda":
+            values = torch.empty(piece.element_count, dtype=piece.dtype, device=HOST, pin_memory=True)
+        else:
+            values = get_scratch("file", piece.element_count, piece.dtype)
+        with self._use_file():
+            self._file.seek(piece.offset)
+            byte_count = self._file.readinto(values.view(torch.uint8).numpy().data)
+        assert byte_count == values.nbytes, (piece.key, byte_count, values.nbytes)
+        return values.to(device, non_blocking=device.type == "cuda")
+
+    @contextmanager
+    def _use_file(self) -> Iterator[None]:
+        try:
+            with self._lock:
+                yield
+        except OSError as error:
+            raise StorageError(
+                f"cannot keep a copy of the weights in {tempfile.gettempdir()}: {error}; "
+                "set TMPDIR to a directory with room for three copies of this host's shards"
+            ) from error
+
+
+Copy = HostBuffer | HostFile
