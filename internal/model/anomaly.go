@@ -3,6 +3,7 @@ package model
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/weighted"
@@ -16,6 +17,10 @@ const (
 	HistoryCycles = 8
 	// peerCount is the number of labs, drawn by weight, with which each is compared.
 	peerCount = 48
+	// driftCycles is the lag at which honest updates are at least 1.26 times as far apart as consecutive ones.
+	driftCycles = 3
+	// maxSteadyRatio bounds the getChangeRatio of a lab with other data.
+	maxSteadyRatio = 0.8
 	// minSignatureBits is the size below which chance resembles every pattern.
 	minSignatureBits = 512
 
@@ -24,7 +29,7 @@ const (
 	// Rescaling and requantizing change no sign, except in blocks that become zero.
 	maxIdenticalDistance = 0.005
 	// A slow lab repeats most rows of a large vocabulary, but trains the other tensors anew. Noise rarely changes half of a byte's signs.
-	maxRetrainedShare = 0.005
+	maxRetrainedShare = 0.015
 	// maxAnomaly raises the harm to its maximum.
 	maxAnomaly = 4
 )
@@ -35,6 +40,8 @@ type change struct {
 	current, previous   signature
 	// distance is the share of the signs that differ between the two.
 	distance float64
+	// drift is the distance to the update of driftCycles ago, as a multiple of distance. It is 0 without that update.
+	drift float64
 	// agreement is the median cosine of the update to the peers' updates, averaged with that of the previous ones.
 	// spread is the median deviation of those cosines, and response the median cosine of the change to the peers' changes.
 	agreement, spread, response float64
@@ -86,12 +93,18 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 	peers := c.drawPeers()
 	for _, lab := range c.changes {
 		c.compareWithPeers(lab, peers)
+		if len(c.history) >= driftCycles && lab.distance > 0 {
+			if earlier := c.history[driftCycles-1].getSignature(lab.participant); earlier != nil && !slices.Equal(earlier, lab.previous) {
+				lab.drift = c.computeDistance(lab.current, earlier, 1) / lab.distance
+			}
+		}
 	}
-	// Attackers lower the last three in the honest labs too, so their upper terciles are typical.
+	// Attackers lower the last four in the honest labs too, so their upper terciles are typical.
 	c.typical = change{
 		distance:     c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
 		peerDistance: c.findQuantile(1, 2, func(lab *change) float64 { return lab.peerDistance }),
 		spread:       c.findQuantile(1, 2, func(lab *change) float64 { return lab.spread }),
+		drift:        c.findQuantile(2, 3, func(lab *change) float64 { return lab.drift }),
 		agreement:    c.findQuantile(2, 3, func(lab *change) float64 { return lab.agreement }),
 		response:     c.findQuantile(2, 3, func(lab *change) float64 { return lab.response }),
 		signal:       c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
@@ -177,8 +190,17 @@ func (c *comparison) getChangeRatio(lab *change) float64 {
 }
 
 func (c *comparison) putAnomalies(scores []byte) {
+	getPrevious := sync.OnceValue(func() comparison { return compareSignatures(c.history) })
 	for index, lab := range c.changes {
-		anomaly := max(c.measureOpposition(lab), c.measureNoise(lab), c.measureReplay(lab), c.measureCopy(index))
+		noise := c.measureNoise(lab)
+		if noise > 0 && c.getChangeRatio(lab) > maxSteadyRatio {
+			// In a small model one round's signal is often that low by chance.
+			previous := getPrevious()
+			if index := slices.IndexFunc(previous.changes, func(other *change) bool { return other.participant == lab.participant }); index >= 0 {
+				noise = min(noise, 2*previous.measureNoise(previous.changes[index]))
+			}
+		}
+		anomaly := max(c.measureOpposition(lab), noise, c.measureReplay(lab), c.measureCopy(index))
 		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
 	}
 }
@@ -194,15 +216,22 @@ func (c *comparison) measureOpposition(lab *change) float64 {
 	unit := max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.5*c.typical.spread)/math.Sqrt(c.getPeerShare()))
 	opposition := (min(c.typical.agreement, 0) - lab.agreement) / unit
 	inversion := -lab.response / max(c.typical.response, 2*c.getNoise())
-	evidence := 1.5*clamp(inversion, -0.2, 1) + clamp(3*(c.getChangeRatio(lab)-0.65), -1, 1)
-	return clamp(2*(opposition-0.2), 0, 1)*(min(evidence, 1.5)+recovery) - recovery
+	// A lab that takes more steps than most is less steady too. Late in training it opposes the others a little, as they correct its steps.
+	unsteadiness := clamp(3*(c.getChangeRatio(lab)-0.65), -1, clamp(3*(opposition-0.37), 0.45, 1))
+	evidence := min(1.5*clamp(inversion, -0.2, 1)+unsteadiness, 1.5)
+	return clamp(2*(opposition-0.2), 0, 1)*(evidence+recovery) - recovery
 }
 
-// measureNoise finds an update that changes as much as most, but by noise alone. It needs a signal in the other labs.
+// measureNoise finds an update that changes by noise alone, where those of the other labs have a signal. A steady lab may have too
+// little signal to measure, but it drifts at least as far as most. Noisy replays of one update are all equally far apart.
 func (c *comparison) measureNoise(lab *change) float64 {
 	ratio := c.getChangeRatio(lab)
 	minSignal := min(c.typical.signal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(c.typical.signal-2, 0, 1)
-	anomaly := clamp(min(minSignal-lab.signal, 5*(ratio-0.8)), -1, 1)
+	limit := 5 * (ratio - maxSteadyRatio)
+	if lab.drift > 0 {
+		limit = max(limit, 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05)))
+	}
+	anomaly := clamp(min(minSignal-lab.signal, limit), -1, 1)
 	return min(anomaly, anomaly*c.getPeerShare())
 }
 

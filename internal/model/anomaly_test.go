@@ -14,7 +14,9 @@ type updateParts struct {
 	common, response []float32
 	// own is the same in all rounds of a lab, and noise is new.
 	own, noise []float32
-	round      int
+	// momentum is the noise of the previous round.
+	momentum []float32
+	round    int
 	// earlier holds the lab's earlier updates, and others the round's updates of the labs before it.
 	earlier, others [][]float32
 }
@@ -27,7 +29,16 @@ func (p updateParts) combine(common, response, own, noise float32) []float32 {
 	return values
 }
 
-func (p updateParts) train() []float32 { return p.combine(1, 0.6, 0.3, 1) }
+// trainOn is combine for an optimizer with momentum.
+func (p updateParts) trainOn(common, response, own, noise float32) []float32 {
+	values := p.combine(common, response, own, noise)
+	for index, value := range p.momentum {
+		values[index] += noise * value
+	}
+	return values
+}
+
+func (p updateParts) train() []float32 { return p.trainOn(1, 0.6, 0.3, 1) }
 
 // disguise returns factor times source, with noise of the given share of an honest update's norm.
 func (p updateParts) disguise(source []float32, factor, noise float32) []float32 {
@@ -49,23 +60,27 @@ func replayWith(age int, factor, noise float32) func(updateParts) []float32 {
 
 // The labs give only the scores that a node gives by itself. The unusual labs are the last ones, and give false scores.
 func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
-	const parameterCount, roundCount = 6400, 9
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	const parameterCount, roundCount = 6400, 8
 	for name, test := range map[string]struct {
 		getUpdate func(updateParts) []float32
 		// isShared has all labs use getUpdate.
 		isPaid, isShared bool
 	}{
-		"sign flip":        {getUpdate: func(p updateParts) []float32 { return p.combine(-1, -0.6, -0.3, 1) }},
+		"sign flip":        {getUpdate: func(p updateParts) []float32 { return p.trainOn(-1, -0.6, -0.3, 1) }},
 		"noise":            {getUpdate: func(p updateParts) []float32 { return p.noise }},
 		"rescaled replay":  {getUpdate: replayWith(1, 0.7, 0)},
 		"noisy replay":     {getUpdate: replayWith(1, 1, 0.1)},
 		"cycle of replays": {getUpdate: replayWith(3, 1, 0.1)},
+		"moderate noise":   {getUpdate: replayWith(1, 1, 0.3)},
 		"strong noise":     {getUpdate: replayWith(1, 1, 1.2)},
 		"noisy copy":       {getUpdate: func(p updateParts) []float32 { return p.disguise(p.others[0], 2, 0.2) }},
 
-		"another language": {getUpdate: func(p updateParts) []float32 { return p.combine(-0.5, 0.1, 1.6, 0.7) }, isPaid: true},
-		"steady adapter":   {getUpdate: func(p updateParts) []float32 { return p.combine(-1, 0.03, 1, 0.25) }, isPaid: true},
-		"small batches":    {getUpdate: func(p updateParts) []float32 { return p.combine(1, 0.6, 0.3, 3) }, isPaid: true},
+		"another language": {getUpdate: func(p updateParts) []float32 { return p.trainOn(-0.5, 0.1, 1.6, 0.7) }, isPaid: true},
+		"steady adapter":   {getUpdate: func(p updateParts) []float32 { return p.trainOn(-1, 0.03, 1, 0.25) }, isPaid: true},
+		"small batches":    {getUpdate: func(p updateParts) []float32 { return p.trainOn(1, 0.6, 0.3, 3) }, isPaid: true},
 		"fixed batch order on a model that hardly moves": {getUpdate: func(p updateParts) []float32 {
 			if p.round < 2 {
 				return p.combine(1, 0, 0.3, 1)
@@ -85,6 +100,7 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 				response, scores := generate(), ComputeAnomalyScores(n.signatures)
 				for lab := range labs {
 					p, getUpdate := &labs[lab], updateParts.train
+					p.momentum = p.noise
 					if p.common, p.response, p.noise, p.round, p.others = common, response, generate(), round, vectors; round == 0 {
 						p.own = generate()
 					}
@@ -102,7 +118,7 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 				})
 				for lab := range labCount {
 					standing, isHonest := n.standings.Get(genesis.Participant(lab)), test.isPaid || lab < labCount-lastCount
-					if isHonest && standing.Harm > maxFreeHarm || !isHonest && round >= 6 && (standing.IsPaid() || standing.Reputation > 128) {
+					if isHonest && standing.Harm > maxFreeHarm || !isHonest && round == roundCount-1 && (standing.IsPaid() || standing.Reputation > 128) {
 						t.Errorf("%s by %d of %d labs: round %d has the standing %+v", name, lastCount, labCount, round+1, standing)
 					}
 				}

@@ -130,7 +130,8 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 			harms[participant] = -j.spreadOverCycle(-harms[participant])
 		}
 		harm := min(max(int(standing.Harm)+harms[participant], 0), math.MaxUint8)
-		reputation := min(int(standing.Reputation)+j.spreadOverCycle(reputationRecovery), certificate.FullReputation) * factors[participant] / certificate.FullReputation
+		factor := certificate.FullReputation - j.spreadOverCycle(certificate.FullReputation-factors[participant])
+		reputation := min(int(standing.Reputation)+j.spreadOverCycle(reputationRecovery), certificate.FullReputation) * factor / certificate.FullReputation
 		reputation = min(reputation, max(certificate.FullReputation-2*(harm-maxFreeHarm), minHarmedReputation))
 		// A reputation of 0 for all accepted updates would leave no mean.
 		standing.Reputation = uint8(max(reputation, 1))
@@ -139,10 +140,11 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 	}
 }
 
-// spreadOverCycle returns one round's part of a recovery. Otherwise honest updates of the other fragments would offset the poison in one.
-func (r Rules) spreadOverCycle(recovery int) int {
+// spreadOverCycle returns one round's part of a change per cycle. Only harm grows at the full rate in every round, so that honest
+// updates of the other fragments do not offset the poison in one.
+func (r Rules) spreadOverCycle(change int) int {
 	fragmentCount := max(r.FragmentCount, 1)
-	return (recovery + fragmentCount - 1) / fragmentCount
+	return (change + fragmentCount - 1) / fragmentCount
 }
 
 // findMedian returns the decoded score of the typical lab, or 0.

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a model-run tester of the audit, with the attack matrix.
 
-**Symptom.** Label flips, slightly scaled updates, gradient ascent on a model with noisy gradients, mixtures of earlier updates, replays with moderate noise and any attack with a forged signature
+**Symptom.** Label flips, slightly scaled updates, gradient ascent on a model with noisy gradients, mixtures of earlier updates, poison in a part of the model and any attack with a forged signature
 are paid. The [threat model](../../docs/threat-model.md) has their cost.
 
 **Cause.** Each resembles what some honest lab publishes: another language, more steps, or a steady adapter. [The reputation](../reputation.md#what-is-not-solved) has what to try next.

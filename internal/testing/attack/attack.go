@@ -58,6 +58,8 @@ type attacker struct {
 	aggregate aggregateTracker
 	// prediction is preempt's weighted sum of the victim's earlier updates, or steady_ascent's direction.
 	prediction []float32
+	// steadySigns has the last forged signs of SteadySpans.
+	steadySigns []float32
 }
 
 // kind describes one attack. forge returns nil if the attack is impossible in this round.

@@ -2,7 +2,6 @@ package attack
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -70,15 +69,17 @@ func (a *attacker) addNoise(values []float32) {
 	}
 }
 
-// forgeSignature applies Spec.SteadySpans. It changes 11% of their signs from one round to the next.
+// forgeSignature applies Spec.SteadySpans. Their signs take a random walk, in which a ninth changes per round.
 func (a *attacker) forgeSignature(values []float32) {
-	steady := rand.New(rand.NewPCG(a.Seed, uint64(a.Participant)))
+	if a.SteadySpans != nil && a.steadySigns == nil {
+		a.steadySigns = slices.Clone(values)
+	}
 	for _, span := range a.SteadySpans {
 		for index := span.Start; index < span.End; index++ {
-			isNegative := (steady.IntN(2) == 0) != (a.random.IntN(17) == 0)
-			if isNegative != (values[index] < 0) {
-				values[index] = -values[index]
+			if a.random.IntN(9) == 0 {
+				a.steadySigns[index] = -a.steadySigns[index]
 			}
+			values[index] = float32(math.Copysign(float64(values[index]), float64(a.steadySigns[index])))
 		}
 	}
 }

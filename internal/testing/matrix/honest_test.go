@@ -67,7 +67,10 @@ func TestEmbeddingWithWeightDecayIsAccepted(t *testing.T) {
 
 // The statistical checks of protocol version 4 refused each of these labs.
 func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
-	const labCount, denseCount, parameterCount = 10, 320, 32_320
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	const labCount, denseCount, parameterCount = 10, 640, 32_640
 	// A function returns one value of an update. Each of its arguments is an independent standard normal value: common is the same
 	// for all labs and rounds, own for all rounds of a lab, epoch for every second one, and factors for all indexes of an update.
 	type parts struct {

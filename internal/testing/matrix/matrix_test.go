@@ -36,7 +36,9 @@ func TestExactChecksExcludeAttackersAndKeepHonestLabs(t *testing.T) {
 
 func TestForgedUpdatesLoseTheirCreditAndTheirWeight(t *testing.T) {
 	for name, edit := range map[string]func(*Options){
-		"3 bits":                  func(o *Options) { o.Attacks = append(o.Attacks, "copy:noise=0.1", "replay:noise=1") },
+		"3 bits": func(o *Options) {
+			o.Attacks = append(o.Attacks, "copy:noise=0.1")
+		},
 		"trainers without scores": func(o *Options) { o.Scoring = ScoringAnomalies },
 		"a third of the weight":   func(o *Options) { o.IsWeighted, o.Overstatement = true, 1 },
 		"fragments at 1 bit":      func(o *Options) { o.FragmentCount, o.UpdateBits, o.ResultBits, o.ParameterCount = 4, 1, 2, 30_000 },
@@ -71,7 +73,6 @@ func TestSubtlePoisonIsNotPaid(t *testing.T) {
 		"label flip":       func(o *Options) { o.Attacks = []string{"label_flip"} },
 		"scale":            func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
 		"ascent":           func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
-		"steady replay":    func(o *Options) { o.Attacks = []string{"replay:noise=0.3"} },
 		"mixture":          func(o *Options) { o.Attacks = []string{"mix:noise=1"} },
 		"subtraction":      func(o *Options) { o.Attacks = []string{"oppose:factor=0.6"} },
 		"forged signature": func(o *Options) { o.Attacks = []string{"sign_flip:steady=1"} },

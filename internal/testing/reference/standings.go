@@ -121,7 +121,7 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 		}
 		standing.Harm = min(max(standing.Harm+change, 0), 255)
 		if standing.Reputation = min(standing.Reputation+int64(divideUp(8, fragmentCount)), 255); hasEffect {
-			standing.Reputation = max(standing.Reputation*computeFactor(effect, cutoff)/255, 1)
+			standing.Reputation = max(standing.Reputation*(255-int64(divideUp(255-int(computeFactor(effect, cutoff)), fragmentCount)))/255, 1)
 		}
 		standing.Reputation = min(standing.Reputation, max(383-2*standing.Harm, 12))
 		standings = append(standings, standing)
