@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,29 +70,30 @@ func (r *fragmentRound) run() {
 	r.measure("write", func() { must(s.writeCurrentFragment(r.base.GetCheckpoint(1), id)) })
 }
 
-// BenchmarkFragmentRound reports the seconds of each phase, and the CPU seconds. The decision precedes "step", and "stripes" too
+// BenchmarkFragmentRound reports the median seconds of each phase, and the CPU seconds. The decision precedes "step", and "stripes" too
 // unless the node has guessed the table. "step" includes the hash and the aggregate's write.
 func BenchmarkFragmentRound(b *testing.B) {
-	r, totals := newFragmentRound(b, *fragmentParameters), map[string]float64{}
+	r, samples := newFragmentRound(b, *fragmentParameters), map[string][]float64{}
 	defer debug.SetGCPercent(debug.SetGCPercent(GetGCPercent(r.job.Config)))
 	debug.FreeOSMemory()
 	var maxBytes uint64
 	r.measure = func(phase string, run func()) {
 		startTime, startCPU := time.Now(), getCPUSeconds()
 		pprof.Do(b.Context(), pprof.Labels("phase", phase), func(context.Context) { run() })
-		totals[phase+"-s"] += time.Since(startTime).Seconds()
-		totals[phase+"-cpu-s"] += getCPUSeconds() - startCPU
+		samples[phase+"-s"] = append(samples[phase+"-s"], time.Since(startTime).Seconds())
+		samples[phase+"-cpu-s"] = append(samples[phase+"-cpu-s"], getCPUSeconds()-startCPU)
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)
 		maxBytes = max(maxBytes, stats.Sys-stats.HeapReleased)
 	}
 	r.run() // The first round takes the page faults of its buffers.
-	clear(totals)
+	clear(samples)
 	for b.Loop() {
 		r.run()
 	}
-	for unit, total := range totals {
-		b.ReportMetric(total/float64(b.N), unit)
+	for unit, values := range samples {
+		b.Logf("%s: %.2f", unit, values)
+		b.ReportMetric(slices.Sorted(slices.Values(values))[len(values)/2], unit)
 	}
 	b.ReportMetric(float64(len(r.job.Indexes))/float64(len(r.parts)), "own-stripe-share")
 	b.ReportMetric(float64(maxBytes)/float64(r.job.Config.Model.ParameterCount()), "memory-B/parameter")
