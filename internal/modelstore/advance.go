@@ -57,6 +57,7 @@ func (s *Store) finalizeModel(finalized aggregation.Model) {
 		stepped, next := finalized.GetCheckpoint(s.genesis.FragmentIndex(round)), s.getNextFragment(finalized)
 		s.rememberTree(stepped)
 		if round%s.getCheckpointInterval(round) == 0 {
+			s.keepCheckpointTrees(finalized)
 			s.storeCheckpoint(stepped)
 		} else if next.Index != stepped.Index && finalized.Hash != previous.Hash {
 			s.storeCurrentFragment(stepped, Latest)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,8 +138,12 @@ func (s *Store) openServedFile(id fileID) (*servedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	served := &servedFile{file: file}
+	served, tree := &servedFile{file: file}, s.checkpointTrees[id]
 	served.getIndex = sync.OnceValue(func() fileIndex {
+		if tree != nil {
+			layout := s.history.getLayout(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Index: id.fragment, Round: id.round})
+			return fileIndex{root: tree.GetRoot(), sections: []section{{layout: layout, tree: tree}}}
+		}
 		index := s.indexFile(id, file)
 		if len(index.sections) == 0 {
 			served.retryTime.Store(new(time.Now().Add(indexRetryDelay)))
@@ -150,6 +155,18 @@ func (s *Store) openServedFile(id fileID) (*servedFile, error) {
 	})
 	s.servedFiles[id] = served
 	return served, nil
+}
+
+// keepCheckpointTrees keeps the known trees of a new checkpoint while joiners may choose it. Otherwise each peer of a joiner
+// would read and hash the whole model, to serve a part of it.
+func (s *Store) keepCheckpointTrees(checkpoint aggregation.Model) {
+	s.servedMutex.Lock()
+	defer s.servedMutex.Unlock()
+	oldestRound := aggregation.GetOldestServedCheckpoint(s.genesis, checkpoint.Round)
+	maps.DeleteFunc(s.checkpointTrees, func(id fileID, _ *merkle.Tree) bool { return id.round < oldestRound })
+	for index, id := range s.listFragments(Checkpoint, checkpoint.Round) {
+		s.checkpointTrees[id] = s.findTree(checkpoint.GetCheckpoint(index))
+	}
 }
 
 func (s *Store) closeServedFile(id fileID) {

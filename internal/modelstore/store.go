@@ -82,8 +82,11 @@ type Store struct {
 
 	servedMutex sync.Mutex
 	servedFiles map[fileID]*servedFile
-	budgets     budgets
-	leases      leases
+	// checkpointTrees holds certified trees of recent checkpoints, or nil. servedMutex guards it too.
+	checkpointTrees map[fileID]*merkle.Tree
+
+	budgets budgets
+	leases  leases
 
 	suspectFiles chan fileID
 	queuedFiles  sync.Map // Its keys are the elements of suspectFiles, and the files that wait in requeueFile.
@@ -108,6 +111,7 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 		lastTask:          make(chan struct{}),
 		buffers:           map[aggregation.Blob]*heldBlob{},
 		servedFiles:       map[fileID]*servedFile{},
+		checkpointTrees:   map[fileID]*merkle.Tree{},
 		retrievals:        map[aggregation.Blob]*retrieval{},
 		finalizedRounds:   make(chan uint64, 1),
 	}
