@@ -2,6 +2,7 @@ package modelstore
 
 import (
 	"context"
+	"crypto/sha256"
 	"flag"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
@@ -47,7 +49,8 @@ func newFragmentRound(tb testing.TB, parameterCount int) *fragmentRound {
 	config, s := r.job.Config, r.store
 	r.job.Indexes = availability.NewLayout(config).SortByRank(availability.NewLayout(config).GetPrimaryStripes(0), 0)
 	r.parts = computeParts(s, r.job)
-	state := must(model.NewState(genesis.ProtocolVersion, config.Fragment(1).Tensors, weights))
+	// The copy has no untouched pages. A hash would map those to the zero page, and replacing that interrupts all cores.
+	state := must(model.NewState(genesis.ProtocolVersion, config.Fragment(1).Tensors, weights)).Clone()
 	r.base = aggregation.NewModel(0, config.InitialFragmentHashes().With(1, state.GetHash()))
 	s.putResult(1, state)
 	must(s.writeCurrentFragment(r.base.GetCheckpoint(1), fileID{Checkpoint, 0, 1}))
@@ -86,8 +89,6 @@ func BenchmarkFragmentRound(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		maxBytes = max(maxBytes, stats.Sys-stats.HeapReleased)
 	}
-	r.run() // The first round takes the page faults of its buffers.
-	clear(samples)
 	for b.Loop() {
 		r.run()
 	}
@@ -95,8 +96,25 @@ func BenchmarkFragmentRound(b *testing.B) {
 		b.Logf("%s: %.2f", unit, values)
 		b.ReportMetric(slices.Sorted(slices.Values(values))[len(values)/2], unit)
 	}
+	reportRooflines(b, r.store.fragmentBuffer)
 	b.ReportMetric(float64(len(r.job.Indexes))/float64(len(r.parts)), "own-stripe-share")
 	b.ReportMetric(float64(maxBytes)/float64(r.job.Config.Model.ParameterCount()), "memory-B/parameter")
+}
+
+// reportRooflines times SHA-256 of as many cached bytes as fragment has, and a read and a write of all its bytes, which it destroys.
+func reportRooflines(b *testing.B, fragment []byte) {
+	const chunkBytes = model.CheckpointChunkSize
+	chunkCount := len(fragment) / chunkBytes
+	for unit, run := range map[string]func(index int){
+		"hash-roofline-s": func(int) { sha256.Sum256(fragment[:chunkBytes]) },
+		"memory-roofline-s": func(index int) {
+			copy(fragment[index*chunkBytes:][:chunkBytes], fragment[index*chunkBytes:][64:chunkBytes])
+		},
+	} {
+		startTime := time.Now()
+		parallel.ForEach(chunkCount, run)
+		b.ReportMetric(time.Since(startTime).Seconds(), unit)
+	}
 }
 
 func getCPUSeconds() float64 {
