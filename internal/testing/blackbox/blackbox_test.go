@@ -64,7 +64,7 @@ func newWorkload(t *testing.T) (*workload, string) {
 			os.RemoveAll(directory)
 		}
 	})
-	mustSucceed(t, os.WriteFile(filepath.Join(directory, "model.safetensors"), encodeSafetensors(newInitialModel().weights), 0o600))
+	mustSucceed(t, os.WriteFile(filepath.Join(directory, "model.safetensors"), encodeSafetensors(newInitialModel().weights, nil), 0o600))
 	return &workload{t: t, seed: *seed, record: record{unreliableLabs: map[int]bool{}}}, directory
 }
 

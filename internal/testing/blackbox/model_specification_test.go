@@ -118,7 +118,7 @@ func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain 
 	return blocks, gain * min(sizeSum, maxSizeSum) / sizeSum
 }
 
-// encodeSketches returns the end of the result of a stripe of stripeBlockCount blocks. pieces is empty if the round takes no step.
+// encodeSketches returns the sketches in the result of a stripe of stripeBlockCount blocks. pieces is empty if the round takes no step.
 func (c config) encodeSketches(stripe, stripeBlockCount int, updates []updateID, pieces []piece) []byte {
 	divideUp := func(numerator, denominator int) int { return (numerator + denominator - 1) / denominator }
 	groupCount, memberCount := divideUp(stripeBlockCount, 8), len(c.Members)
@@ -151,6 +151,28 @@ func (c config) encodeSketches(stripe, stripeBlockCount int, updates []updateID,
 		}
 	}
 	return appendBlocks([]byte(seed), sketches)
+}
+
+// encodeSignatures is encodeSketches for the end of the result. The model has one tensor, and the roster at most 128 members.
+func (c config) encodeSignatures(stripe, stripeBlockCount int, updates []updateID, pieces []piece) []byte {
+	stripeCount := c.Settings.Stripes
+	size := min((2048+stripeCount-1)/stripeCount, 8*stripeBlockCount)
+	var positions []int
+	for slot := range size {
+		positions = append(positions, 8*stripeBlockCount*(slot*stripeCount+stripe)/(size*stripeCount))
+	}
+	positions = slices.Compact(positions)
+	signatures := make([]byte, len(c.Members)*size)
+	for index, p := range pieces {
+		for offset, position := range positions {
+			for bit, level := range p.blocks[position/8].levels[8*(position%8):][:8] {
+				if level > 0 {
+					signatures[updates[index].lab*size+offset] |= 1 << bit
+				}
+			}
+		}
+	}
+	return signatures
 }
 
 func appendBlocks(data []byte, blocks []block) []byte {
@@ -186,9 +208,9 @@ func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (
 		blocks, gain := aggregator{pieces, activeCount}.aggregateStripe((*blockCount - stripe + stripeCount - 1) / stripeCount)
 		result := appendBlocks(encodeFields(binary.LittleEndian, uint32(5), uint32(len(pieces)), uint32(gain), uint32(0)), blocks)
 		for lab := stripe; lab < len(c.Members); lab += stripeCount {
-			var contribution [10]byte
+			var contribution [11]byte
 			if gain != 0 {
-				contribution[5] = 255 // No lab gives scores, so each keeps its reputation.
+				contribution[5] = 255 // No lab scores another, so each keeps its reputation.
 			}
 			if index := slices.IndexFunc(updates, func(id updateID) bool { return id.lab == lab }); index >= 0 && gain != 0 {
 				contribution[4] = byte(min(1+pieces[index].reduction, 255))
@@ -198,7 +220,8 @@ func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (
 		if gain == 0 {
 			pieces = nil
 		}
-		if results = append(results, append(result, c.encodeSketches(stripe, len(blocks), updates, pieces)...)); gain == 0 {
+		result = slices.Concat(result, c.encodeSketches(stripe, len(blocks), updates, pieces), c.encodeSignatures(stripe, len(blocks), updates, pieces))
+		if results = append(results, result); gain == 0 {
 			continue
 		}
 		for index, b := range blocks {

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -18,6 +19,8 @@ type updateID struct{ lab, round, variant int }
 
 // oversizedVariant has 64 times the norm of the others, so that the aggregate clips it.
 const oversizedVariant = 2
+
+const scoreKindCount = 4
 
 type block struct {
 	code   int
@@ -58,11 +61,15 @@ func (id updateID) encodeBody() []byte {
 			values = append(values, float32(level*decodeScale(b.code))/(1<<31))
 		}
 	}
-	return encodeSafetensors(values)
+	return encodeSafetensors(values, encodeScores(id.lab))
 }
 
-func encodeSafetensors(values []float32) []byte {
-	header := fmt.Sprintf(`{"weight":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}`, len(values), 4*len(values))
+// encodeScores returns only a lab's score of itself, which is ignored. Without any score the node would add its own.
+func encodeScores(lab int) []byte { return append(make([]byte, scoreKindCount*lab), 128) }
+
+func encodeSafetensors(values []float32, scores []byte) []byte {
+	header := fmt.Sprintf(`{"__metadata__":{"scores":%q},"weight":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}`,
+		base64.StdEncoding.EncodeToString(scores), len(values), 4*len(values))
 	return encodeFields(binary.LittleEndian, uint64(len(header)), header, values)
 }
 
@@ -88,9 +95,9 @@ func (b block) encodePlanes() (planes [3]uint64) {
 }
 
 type piece struct {
-	blocks          []block
-	typicalKey, key int64
-	valueProof      []byte
+	blocks             []block
+	typicalKey, key    int64
+	valueProof, scores []byte
 	// reduction is set by the aggregate.
 	reduction int64
 }
@@ -120,6 +127,7 @@ func (id updateID) generatePieces(stripeCount int) []piece {
 			sum.Add(sum, new(big.Int).Mul(big.NewInt(scale*scale), big.NewInt(blocks[index].sumSquares())))
 			p.blocks = append(p.blocks, blocks[index])
 		}
+		p.scores = encodeScores(id.lab)
 		p.typicalKey, p.key = typicalKey, computeKey(256*sum.Sqrt(sum).Int64())
 	}
 	addValueProofs(pieces)
@@ -150,9 +158,9 @@ func addValueProofs(pieces []piece) {
 	}
 }
 
-// encodeTrailer has no scores and a step count of 0, as encodeBody reports neither.
+// encodeTrailer has a step count of 0, as encodeBody reports none.
 func (p piece) encodeTrailer(memberCount int) []byte {
-	return encodeFields(binary.LittleEndian, make([]byte, 3*memberCount), uint32(0), uint16(p.typicalKey), uint16(p.key))
+	return encodeFields(binary.LittleEndian, p.scores, make([]byte, scoreKindCount*memberCount-len(p.scores)), uint32(0), uint16(p.typicalKey), uint16(p.key))
 }
 
 func (p piece) encodePlaintext(memberCount int) []byte {
