@@ -18,9 +18,12 @@ const (
 
 	verifyBytesPerSecond    = 1e9 // TLS and SHA-256 of a chunk
 	auditBytesPerSecond     = 2e9 // decryption and sampling
-	aggregateBytesPerSecond = 8e8 // of pieces
 	stepParametersPerSecond = 110e6
 )
+
+// aggregateBytesPerSecond is the speed of one core on pieces, by update_bits. Most of the time is per block, not per byte.
+// BenchmarkFragmentRound and BenchmarkComputePrimaryStripes of package modelstore give the first and the last.
+var aggregateBytesPerSecond = [...]float64{1: 3.6e8, 2: 6e8, 3: 8e8}
 
 // The CPU time of the event loop, from the profiles in journal/resource-layer.md.
 const (

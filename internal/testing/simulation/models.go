@@ -208,7 +208,7 @@ func (e *modelExecutor) computeParts(job *aggregation.Computation) {
 	for position, index := range job.Indexes {
 		root := signing.Sum(fmt.Append(digest[:], job.Round, index))
 		part := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round, Root: root}
-		e.host.After(e.computeOnAllCores(getWorkTime(byteCounts[position], aggregateBytesPerSecond)), func() {
+		e.host.After(e.computeOnAllCores(getWorkTime(byteCounts[position], aggregateBytesPerSecond[job.Config.Settings.UpdateBits])), func() {
 			for chunk := range e.countChunks(part) {
 				e.allocateBlob(part).Add(chunk)
 			}
