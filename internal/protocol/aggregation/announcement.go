@@ -17,12 +17,21 @@ import (
 // It covers one per part of two tables. Further ones are only decoded, and take effect with the next other input.
 const maxPromptMessages = 2*availability.MaxStripeCount + 1
 
+// minEarlyAggregateBytes is below the size of the aggregates of which holders announce early results.
+const minEarlyAggregateBytes = 20 << 20
+
 // announcement is the parts of its latest aggregate that a full node serves. A message adds to the earlier ones of its round:
 //
 //	round (8) | rootSet
+//
+// A message without roots says that the node has decided the round, and applies the announced aggregate.
 type announcement struct {
 	round uint64
 	rootSet
+	// corrected holds the parts for which a message has replaced another root of round.
+	corrected availability.StripeSet
+	// isApplied is true if the last message had no roots.
+	isApplied bool
 	// aggregateRoot and parts cache the result of getAggregate.
 	aggregateRoot signing.Hash
 	parts         []Blob
@@ -31,9 +40,9 @@ type announcement struct {
 // startEdit prepares a for further roots of round.
 func (a *announcement) startEdit(round uint64) {
 	if a.round != round {
-		a.round, a.indexes = round, 0
+		a.round, a.indexes, a.corrected = round, 0, 0
 	}
-	a.parts = nil
+	a.parts, a.isApplied = nil, false
 }
 
 // getAggregate returns the announced aggregate of round, or no parts unless all are announced.
@@ -59,9 +68,16 @@ func (a *announcement) encode(indexes availability.StripeSet) []byte {
 func (a *announcement) add(message []byte) error {
 	reader := wire.NewReader(message)
 	a.startEdit(reader.Uint64())
+	previous := a.rootSet
 	a.read(reader)
+	a.isApplied = len(message) == len(a.encode(0))
+	for index := range previous.indexes.All() {
+		if previous.values[index] != a.values[index] {
+			a.corrected = a.corrected.With(index)
+		}
+	}
 	if err := reader.Finish(); err != nil {
-		a.indexes = 0
+		a.indexes, a.corrected = 0, 0
 		return fmt.Errorf("announcement of results: %w", err)
 	}
 	return nil
@@ -157,27 +173,67 @@ func (m *Machine) announceParts() {
 	for index := range a.own.indexes.All() {
 		m.require(newPart(a.own.round, index, a.own.values[index]), reasonAnnounced)
 	}
-	if a.unsent == 0 || !m.checkOrArmTimer(a.nextSendAt) {
-		return
+	if a.unsent != 0 && m.checkOrArmTimer(a.nextSendAt) {
+		m.sendAnnouncement(a.unsent)
+		a.unsent, a.nextSendAt = 0, m.now+m.timing.BatchDelay
 	}
-	message := a.own.encode(a.unsent)
-	for _, peer := range a.neighbors {
-		m.ready.Send(peer, machine.ChannelResult, message)
+	if a.unsent == 0 && !a.own.isApplied && a.own.round > m.certifiedRound && m.round != nil {
+		if root, parts := a.own.getAggregate(m.round.config, a.own.round); root == m.model.aggregateRoot && m.areLarge(parts) {
+			m.sendAnnouncement(0)
+			a.own.isApplied = true
+		}
 	}
-	a.unsent, a.nextSendAt = 0, m.now+m.timing.BatchDelay
 }
 
-// prefetchParts downloads the first root that a neighbour announces for each of indexes, before anything vouches for it, and
-// records it in prefetched. Faulty neighbours can therefore waste at most the bytes of one aggregate (journal/overlapped-tail.md).
-func (m *Machine) prefetchParts(round uint64, indexes availability.StripeSet, prefetched *rootSet) {
+func (m *Machine) sendAnnouncement(indexes availability.StripeSet) {
+	message := m.announcer.own.encode(indexes)
+	for _, peer := range m.announcer.neighbors {
+		m.ready.Send(peer, machine.ChannelResult, message)
+	}
+}
+
+// findAppliedAggregate returns the parts of round that more than f full nodes apply, and so a correct one, or nil.
+func (m *Machine) findAppliedAggregate(round uint64) []Blob {
+	config, counts := m.history.GetConfig(round), map[signing.Hash]int{}
+	for _, s := range m.announcer.sources {
+		if !s.isApplied || !config.IsFull(s.id) {
+			continue
+		}
+		if root, parts := s.getAggregate(config, round); parts != nil {
+			if counts[root]++; counts[root] > config.FaultBound() {
+				return parts
+			}
+		}
+	}
+	return nil
+}
+
+// prefetch holds the roots that a node downloads before anything vouches for them. Those in corrected are final.
+type prefetch struct {
+	rootSet
+	corrected availability.StripeSet
+}
+
+// prefetchParts downloads the first root that a neighbour announces for each of indexes, and then, if that may be an early result,
+// the first correction. Faulty neighbours can therefore waste at most the bytes of one aggregate, or of two large ones (journal/overlapped-tail.md).
+func (m *Machine) prefetchParts(round uint64, indexes availability.StripeSet, prefetched *prefetch) {
 	for _, source := range m.announcer.sources {
 		if source.round == round {
-			for index := range (indexes & source.indexes &^ prefetched.indexes).All() {
+			corrected := indexes & source.corrected &^ prefetched.corrected
+			if corrected != 0 && !m.mayHaveEarlyResults(round) {
+				corrected = 0
+			}
+			for index := range (indexes&source.indexes&^prefetched.indexes | corrected).All() {
 				prefetched.set(index, source.values[index])
 			}
+			prefetched.corrected |= corrected
 		}
 	}
 	for index := range (indexes & prefetched.indexes).All() {
 		m.require(newPart(round, index, prefetched.values[index]), reasonAnnounced)
 	}
+}
+
+func (m *Machine) mayHaveEarlyResults(round uint64) bool {
+	return m.history.GetBlobSize(newPart(round, 0, signing.Hash{}))*int64(GetPartCount(m.history.GetConfig(round))) >= minEarlyAggregateBytes
 }

@@ -169,14 +169,19 @@ func (m *Machine) addHeldBlob(blob Blob) {
 // requireAggregate requires the aggregate with the root and round of manifest, and returns its parts once all are held.
 func (m *Machine) requireAggregate(manifest Blob, reason reason) []Blob {
 	parts := m.requireManifest(manifest, reason)
+	if !m.requireParts(parts, reason) {
+		return nil
+	}
+	return parts
+}
+
+// requireParts reports whether all parts are held.
+func (m *Machine) requireParts(parts []Blob, reason reason) bool {
 	isHeld := true
 	for _, part := range parts {
 		isHeld = m.require(part, reason).isHeld() && isHeld
 	}
-	if !isHeld {
-		return nil
-	}
-	return parts
+	return isHeld
 }
 
 // requireManifest returns the parts that manifest lists, or nil while it is being downloaded.

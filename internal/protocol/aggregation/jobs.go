@@ -72,7 +72,7 @@ type Step struct {
 	// Parts of a certified round may still be downloading. The executor then applies them as their chunks arrive, and
 	// fails if one is released before it is complete.
 	Parts []Blob
-	// Table is the decided table. It is nil if the round is certified.
+	// Table is the decided table. It is nil unless the node has the round open.
 	Table certificate.Table
 }
 

@@ -12,15 +12,16 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// minStreamedPartBytes is the size of a part from which a light node steps while it downloads. A full node completes one
-// part after another instead, because it serves only whole ones.
-const minStreamedPartBytes = 8 * ChunkBytes
+// minLargePartBytes is the size of a part from which the step takes so long that a light node starts it early: before the
+// certificate, or during the download. A full node completes one part after another, because it serves only whole ones.
+const minLargePartBytes = 8 * ChunkBytes
 
 // modelState is the state of the one model that the executor has in memory.
 //
 //	State     Event                                                      Next state
 //	missing   a served checkpoint is stored or downloaded: Load          working
 //	holding   the next aggregate is held, and decided or certified: Step working
+//	holding   f+1 full nodes apply what a light node holds: Step         working
 //	holding   a light node knows the large parts of a certified one: Step working
 //	holding   the next round is a rollback or is skipped: Load           working
 //	holding   full nodes no longer serve the next aggregate              missing
@@ -55,7 +56,7 @@ type modelProgress struct {
 	// arrivingParts are, in stateWorking, those of a Step that has started before the end of their download.
 	arrivingParts []Blob
 	// prefetched are the parts of the next round that a node without that round downloads before they are certified.
-	prefetched rootSet
+	prefetched prefetch
 }
 
 func (m *Machine) advanceModel() {
@@ -82,6 +83,7 @@ func (m *Machine) advanceModel() {
 		m.followCertifiedModel(next)
 	case r == nil || r.number != next:
 		m.prefetchParts(next, availability.GetAllStripes(GetPartCount(m.history.GetConfig(next))), &model.prefetched)
+		m.stepBeforeCertificate(next)
 	case r.isSkipped:
 		m.startLoad(next, model.Model)
 	case r.rollback != nil:
@@ -145,9 +147,22 @@ func (m *Machine) followCertifiedModel(round uint64) {
 			m.offerPart(part)
 		}
 		m.startStep(parts, nil)
-	} else if parts := m.requireManifest(manifest, reasonCertified); !m.isFull && parts != nil && m.history.GetBlobSize(parts[0]) >= minStreamedPartBytes {
+	} else if parts := m.requireManifest(manifest, reasonCertified); !m.isFull && m.areLarge(parts) {
 		m.startStep(parts, nil)
 		m.model.arrivingParts = parts
+	}
+}
+
+func (m *Machine) areLarge(parts []Blob) bool {
+	return parts != nil && m.history.GetBlobSize(parts[0]) >= minLargePartBytes
+}
+
+// stepBeforeCertificate lets a light node step at the same time as the full nodes, instead of after them. It waits for
+// more than f of them, because a wrong model costs a checkpoint and the rounds since.
+func (m *Machine) stepBeforeCertificate(round uint64) {
+	parts := m.findAppliedAggregate(round)
+	if !m.isFull && m.requireParts(parts, reasonAttested) {
+		m.startStep(parts, nil)
 	}
 }
 
@@ -157,9 +172,7 @@ func (m *Machine) requireArrivingParts() {
 	if !m.isServed(m.model.Round - 1) {
 		return
 	}
-	for _, part := range m.model.arrivingParts {
-		m.require(part, reasonCertified)
-	}
+	m.requireParts(m.model.arrivingParts, reasonCertified)
 	slices.SortStableFunc(m.downloader.order, func(a, b *download) int { return cmp.Compare(len(b.queue), len(a.queue)) })
 }
 

@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -29,8 +30,10 @@ type round struct {
 	// primaryStripes are those for which the node is needed even if nothing fails.
 	primaryStripes availability.StripeSet
 
-	// table is the expected table until decision is set. It is nil before either is known.
-	table    certificate.Table
+	// table is the early table, then the expected one, and that of decision once that is set. It is nil before any is known.
+	table certificate.Table
+	// isEarly is true for the first of those, whose results the node announces, but neither attests nor fetches pieces for.
+	isEarly  bool
 	decision *certificate.DecisionStatement
 	// rollback is the model to which decision returns, or nil.
 	rollback *genesis.Rollback
@@ -52,9 +55,10 @@ type round struct {
 //	attested     enough holders attest one root, which overrides the computed one
 //	prefetched   a neighbour announces a root while the part is none of the above
 type results struct {
-	acceptedDigest                 signing.Hash
-	complete                       availability.StripeSet
-	computed, attested, prefetched rootSet
+	acceptedDigest     signing.Hash
+	complete           availability.StripeSet
+	computed, attested rootSet
+	prefetched         prefetch
 	// computation is the last job, which has yet to report the parts in computing. After a failure the next starts at retryAt.
 	computation *Computation
 	computing   availability.StripeSet
@@ -101,9 +105,22 @@ func (m *Machine) SetSigning(now time.Duration, number uint64, isSigning bool) {
 	}
 }
 
+// SetEarlyStripes reports, before the cut, the stripes of which the node stores every piece that table accepts. Their results
+// then travel while the slowest labs still upload the other stripes. Only the first table counts (journal/fragments.md).
+func (m *Machine) SetEarlyStripes(now time.Duration, number uint64, table certificate.Table, stripes availability.StripeSet) {
+	r := m.findRound(now, number)
+	if r != nil && r.table == nil {
+		r.setTable(table)
+		r.isEarly = true
+	}
+	if r != nil && r.isEarly && slices.Equal(table, r.table) {
+		m.SetCompleteStripes(now, number, stripes)
+	}
+}
+
 // ExpectTable starts to aggregate the table that a round will probably decide. Only the first call counts (journal/overlapped-tail.md).
 func (m *Machine) ExpectTable(now time.Duration, number uint64, table certificate.Table) {
-	if r := m.findRound(now, number); r != nil && r.table == nil {
+	if r := m.findRound(now, number); r != nil && (r.table == nil || r.isEarly) {
 		r.setTable(table)
 	}
 }
@@ -165,7 +182,7 @@ func (r *round) addAttestation(note gossip.Note) bool {
 
 // setTable keeps the results if table accepts the same updates as its predecessor.
 func (r *round) setTable(table certificate.Table) {
-	r.table = table
+	r.table, r.isEarly = table, false
 	message := signing.NewMessage("accepted", r.config.NetworkID)
 	for _, participant := range table.Accepted() {
 		message = message.Uint32(uint32(participant)).Hash(table[participant].PayloadHash)
@@ -209,7 +226,7 @@ func (m *Machine) advanceResults() {
 		m.advanceInterruptedRound()
 		return
 	}
-	if r.computing == 0 {
+	if r.computing == 0 && !r.isEarly {
 		m.attestResults()
 	}
 	// An overridden part stays in memory, because its root may replace the attested one.
@@ -261,7 +278,7 @@ func (m *Machine) setDemand(indexes availability.StripeSet) {
 	if indexes == r.indexes {
 		demand.Stripes = r.layout.GetStripes()
 	}
-	if r.demand.Table == nil || demand.IsDecided != r.demand.IsDecided || demand.Stripes != r.demand.Stripes {
+	if !r.isEarly && (r.demand.Table == nil || demand.IsDecided != r.demand.IsDecided || demand.Stripes != r.demand.Stripes) {
 		r.demand, m.ready.Demand = demand, new(demand)
 	}
 }

@@ -166,6 +166,10 @@ func (d *downloads) fillWindow(now time.Duration, s *source, limit priority) (is
 	capacity := min(s.requests.GetCapacity(now, s.peer.id), s.requests.freeBytes)
 	// Nodes start at different chunks, so that neighbours can supply each other.
 	rotation := int(d.creator*7) % d.Geometry.ChunkCount
+	// A lab sends each chunk only once, and in ascending order its first stripes are complete soonest.
+	if s == &s.peer.asLab && d.hasEarlyStripes() {
+		rotation = 0
+	}
 	d.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
 		if offered > limit {
 			return d.groupPriorities[participant] <= limit

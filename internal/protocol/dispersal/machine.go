@@ -64,6 +64,8 @@ type Ready struct {
 	Abandoned   []genesis.Participant
 	// Complete, if not nil, is the new set of stripes of which the node has every piece and key that SetDemand's table accepts.
 	Complete *availability.StripeSet
+	// Early, if not nil, replaces the previous one. There is none after SetDemand.
+	Early *EarlyStripes
 	// Measurements, if not nil, replaces the stored record for SetMeasurements.
 	Measurements []byte
 	// Closed says that a light node has verified a proof that the round is closed.

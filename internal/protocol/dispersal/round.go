@@ -323,6 +323,7 @@ func (r *Round) runTimers(now time.Duration) {
 		r.downloads.requestChunks(now)
 		r.audits.advanceAudit(now)
 		r.holders.reportCompleteStripes()
+		r.holders.reportEarlyStripes()
 	}
 	r.lastStep = now
 	if r.uploads.sendSegments(now) {

@@ -121,6 +121,9 @@ func (r *Replica) advanceDispersal() {
 	for _, participant := range ready.Abandoned {
 		round.consensus.Abandon(r.now, participant)
 	}
+	if early := ready.Early; early != nil {
+		r.aggregation.SetEarlyStripes(r.now, round.Round, early.Table, early.Complete)
+	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
 	}

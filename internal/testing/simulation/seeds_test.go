@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -95,7 +96,8 @@ func TestSeedReplaysExactly(t *testing.T) {
 // The journal names these seeds, so a new draw needs a random source of its own.
 func TestSeedsKeepTheirPlans(t *testing.T) {
 	const expected = "5a6eaa5bf704"
-	if digest := signing.Sum(fmt.Appendf(nil, "%+v %+v", NewPlan(73, 271), NewPlan(79422, 0))); digest.Short() != expected {
+	plans := strings.ReplaceAll(fmt.Sprintf("%+v %+v", NewPlan(73, 271), NewPlan(79422, 0)), "FragmentCount:0 ", "")
+	if digest := signing.Sum([]byte(plans)); digest.Short() != expected {
 		t.Errorf("the plans of seeds 73 and 79422 have the digest %s, expected %s", digest.Short(), expected)
 	}
 }

@@ -17,7 +17,9 @@ type runningStep struct {
 	arriving []arrivingPart
 	// work is the CPU time of the whole step and its hash, of which scheduledWork ends at endTime.
 	work, scheduledWork, endTime time.Duration
-	result                       genesis.FragmentHashes
+	// unwrittenBytes of the aggregate have not been written as they arrived.
+	unwrittenBytes int
+	result         genesis.FragmentHashes
 }
 
 type arrivingPart struct {
@@ -34,7 +36,7 @@ func (e *modelExecutor) stepModel(job *aggregation.Step) {
 		return
 	}
 	work := getWorkTime(e.getFragmentSize(job.Round)/checkpointBytesPerParameter, stepParametersPerSecond)
-	e.step = &runningStep{Step: job, work: work, result: e.applyAggregate(job.Parts)}
+	e.step = &runningStep{Step: job, work: work, unwrittenBytes: len(job.Parts) * e.getBlobSize(job.Parts[0]), result: e.applyAggregate(job.Parts)}
 	for _, part := range job.Parts {
 		if isMissing(part) {
 			e.step.arriving = append(e.step.arriving, arrivingPart{blob: part, received: e.allocateBlob(part), chunkCount: e.countChunks(part)})
@@ -57,6 +59,11 @@ func (e *modelExecutor) advanceStep() {
 		}
 		possibleWork = min(possibleWork, step.work*time.Duration(part.prefixCount)/time.Duration(part.chunkCount))
 	}
+	if possibleWork > step.scheduledWork && possibleWork < step.work {
+		byteCount := int(float64(step.unwrittenBytes) * float64(possibleWork-step.scheduledWork) / float64(step.work-step.scheduledWork))
+		e.host.WriteDisk(byteCount)
+		step.unwrittenBytes -= byteCount
+	}
 	if possibleWork > step.scheduledWork {
 		step.endTime, step.scheduledWork = e.Now()+e.computeOnAllCores(possibleWork-step.scheduledWork), possibleWork
 	}
@@ -67,8 +74,9 @@ func (e *modelExecutor) advanceStep() {
 	if e.step = nil; err == nil {
 		e.disk.aggregates[step.Round] = step.Parts
 	}
-	writeTime := e.host.WriteDisk(len(step.Parts) * e.getBlobSize(step.Parts[0]))
-	e.host.After(max(writeTime, step.endTime-e.Now()), func() { e.reportModel(step.result, err) })
+	e.writeInSlices(step.unwrittenBytes, func() {
+		e.host.After(max(step.endTime-e.Now(), 0), func() { e.reportModel(step.result, err) })
+	})
 }
 
 // abortStep fails the Step that still needs chunks of released.

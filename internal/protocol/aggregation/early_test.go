@@ -1,0 +1,94 @@
+package aggregation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// earlyPartChunks makes four parts an aggregate with early results.
+const earlyPartChunks = minEarlyAggregateBytes / ChunkBytes / 4
+
+// reportEarlyStripes opens round 1, in which each full node stores its primary stripes of table before the cut.
+func (c *cluster) reportEarlyStripes(table certificate.Table) {
+	for creator, n := range c.listFullNodes() {
+		n.input(0, func() {
+			n.OpenRound(c.Now(), c.config, 1, c.layout)
+			n.SetSigning(c.Now(), 1, true)
+			n.SetEarlyStripes(c.Now(), 1, table, c.layout.GetPrimaryStripes(genesis.Creator(creator)))
+		})
+	}
+}
+
+func TestEarlyResultsTravelBeforeTheCut(t *testing.T) {
+	const stripeCount = 4
+	for _, acceptedCount := range []int{5, 4} {
+		c := newCluster(t, 5, 4, stripeCount)
+		c.partChunkCount = earlyPartChunks
+		light, table := c.nodes[4], c.newTable(acceptedCount)
+		c.reportEarlyStripes(c.newTable(5))
+		c.RunFor(5 * time.Second)
+		if n := c.nodes[0]; len(light.memory) != stripeCount || n.countNotes(gossip.NoteAttestation) > 0 || n.demand.Table != nil {
+			t.Fatalf("before the cut the light node has %d of %d parts, and node 0 the notes %v and the demand %+v", len(light.memory), stripeCount, n.notes, n.demand)
+		}
+		for creator, n := range c.listFullNodes() {
+			n.input(0, func() {
+				n.ExpectTable(c.Now(), 1, table)
+				n.SetCompleteStripes(c.Now(), 1, c.layout.GetPrimaryStripes(genesis.Creator(creator)))
+			})
+		}
+		c.RunFor(5 * time.Second)
+		fetchCount := len(light.fetches)
+		c.decideRound(0, table, "")
+		c.RunFor(5 * time.Second)
+		c.requireFinalized(1)
+		// Another table costs a second download, which does not wait for the certificate either.
+		if expected := stripeCount * earlyPartChunks * (6 - acceptedCount); fetchCount != expected || len(light.fetches) != expected {
+			t.Errorf("with %d accepts the light node has made %d calls at the decision and %d in all, expected %d", acceptedCount, fetchCount, len(light.fetches), expected)
+		}
+	}
+}
+
+func TestCorrectionsWasteAtMostASecondAggregate(t *testing.T) {
+	const stripeCount = 4
+	c := newCluster(t, 5, 4, stripeCount)
+	c.partChunkCount = earlyPartChunks
+	light := c.nodes[4]
+	for salt := range byte(10) {
+		light.input(0, func() { requireError(t, light.Receive(c.Now(), 0, encodeFalseAnnouncement(1, stripeCount, salt)), "") })
+		c.RunFor(time.Second)
+	}
+	requested := map[Blob]bool{}
+	for _, job := range light.fetches {
+		requested[job.Blob] = true
+	}
+	if len(requested) > 2*stripeCount {
+		t.Errorf("the node has requested %d parts, expected at most %d", len(requested), 2*stripeCount)
+	}
+}
+
+func TestLightNodeStepsOnceMoreThanFFullNodesDo(t *testing.T) {
+	for deciderCount, expectedSteps := range map[int]int{1: 0, 2: 1} {
+		c := newCluster(t, 5, 4, 4)
+		c.partChunkCount = minLargePartBytes / ChunkBytes
+		table := c.newTable(5)
+		c.cutRound(table, 0)
+		decision := certificate.NewFirstRoundContext(c.config).NewDecision(table, "", signing.Hash{})
+		for _, n := range c.nodes[:deciderCount] {
+			n.input(0, func() { n.Decide(c.Now(), decision) })
+		}
+		c.RunFor(10 * time.Second)
+		if c.requireStall(1); c.nodes[4].stepCount != expectedSteps {
+			t.Errorf("after %d full nodes the light node has taken %d steps, expected %d", deciderCount, c.nodes[4].stepCount, expectedSteps)
+		}
+		c.decideRound(0, table, "")
+		c.RunFor(10 * time.Second)
+		if c.requireFinalized(1); c.nodes[4].stepCount != 1 {
+			t.Errorf("the light node has taken %d steps, expected 1", c.nodes[4].stepCount)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package simulation
+
+import "testing"
+
+// An update of 70 MB takes 5.1 s, and the aggregate of 133 MB 4.3 s. The early table of rounds 2 and 3 is wrong, and in
+// round 4 a full node announces wrong results.
+func TestLabsDownloadTheAggregateWhileTheyUpload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates four rounds of 500M parameters")
+	}
+	const uploadSeconds, downloadSeconds = 5.1, 4.3
+	report, err := simulateText(t.Context(), `
+		labs = 12
+		full_nodes = 4
+		rounds = 4
+		genesis = {round_period = "60s", link_mbit = 10000, fragment_count = 2, update_bits = 1, result_bits = 2}
+		model = {parameters = 1_000_000_000, trainer = "synthetic"}
+		host = [{nodes = "full", weight = 0}]
+		link = [
+		  {round_trip = "60ms", upload_mbit = 10000, download_mbit = 10000},
+		  {nodes = "light", upload_mbit = 110, download_mbit = 250, inbound = false},
+		]
+		publish = [{advised = true}, {nodes = "full", skip = true}]
+		adversary = [
+		  {kind = "malformed", nodes = "10", rounds = "2"},
+		  {kind = "withhold_piece", nodes = "11", rounds = "3"},
+		  {kind = "wrong_model", nodes = "1", rounds = "4"},
+		]`, nil)
+	if err != nil || len(report.Violations) > 0 {
+		t.Fatalf("got the error %v and the report %+v, expected no violation", err, report)
+	}
+	for index, limit := range []float64{uploadSeconds + downloadSeconds - 1, uploadSeconds + downloadSeconds + 2} {
+		if seconds := report.Rounds[index].SyncSeconds.Max; seconds > limit {
+			t.Errorf("round %d takes %.1f s, expected at most %.1f s", index+1, seconds, limit)
+		}
+	}
+}
