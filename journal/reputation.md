@@ -41,7 +41,7 @@ The reputation follows the mean, so one attacker of 100 keeps it. Harm follows a
 | Harm from the median scores | False scores of 30% move a median by 0.57 of the honest scores' deviation. Beside such sign flippers, an honest lab of the built-in model kept 44% of its credit |
 | **Harm from the ranks that favour the lab** | Chosen. `TestFalseScoresCostNoCreditWhereScoresAreNoise` covers it. A third that gives false scores is caught less often |
 
-## The audit
+## The first small audit
 
 The aim was an audit of exact checks and one test for near-replays. It was built in commit b4bd8ffc, in 900 lines: 1,024 private signs per update, and a refusal below a distance of 0.07 and of half of the lower tercile. **It lost:**
 
@@ -64,7 +64,7 @@ A smaller step also lost. It deleted `outlier` and `subtraction`, whose refusals
 | `sign_flip`; with `factor=50` | 0.000; 0% | +0.014; 9%. 0.000; 0% |
 | `ascent`; with `factor=0.6` | +0.020 and +0.071; 100% | The same: false scores hide it |
 
-So the statistical checks stay. Three things are deleted:
+So the statistical checks stayed until the anomaly below. Three things were deleted first:
 
 - The bound on the norm across labs, which refused honest labs and which the aggregate does not need.
 - The logs of sign digests and of averaged digests. `update_bits` is fixed, and the fingerprint now covers a piece without trained values.
@@ -76,7 +76,77 @@ Ten labs, 24 rounds of 8 steps, seed 701. In `gpt`, `minority_language`, `minori
 The scores change the loss of `gpt` by +0.001, and that of `minority_language` by **+0.044**, because the minority loses some reputation; it was +0.017 in a run of 40 rounds of 16 steps.
 At 1 bit, `ascent:factor=0.6` was always paid, and ended 0.106 below the seven honest labs alone, which lost 1 of 168 updates.
 
-## What to try next
+## The audit
 
-False scores work through the noise of one lab's score. A lab could average its scores over several rounds, or take the response against the change of the aggregate, which all labs share. Neither was run.
-A label flip has the effect and the response of another language, so deleting `outlier` means paying it.
+The statistical checks refused honest labs in five known ways, and a lab could choose the pieces that they compared. They are deleted: 3,865 lines became 418, and a verdict depends on one update and the certified tables.
+With nothing in their place, 3 of 10 labs cost the built-in model 0.19 nats by sign flips, 0.23 by the negated mean and 0.10 by noisy replays, and were always paid (seed 3).
+
+**The cause was the scorers' noise.** As a cosine, one lab's score has a deviation of 0.02 to 0.03 between scorers, and the whole gap between an honest and a flipped response is 0.04. False scores choose the rank, and close it.
+So the new score is one that every lab computes alike, from a signature of each update in the certified aggregate.
+
+| Option | Result |
+|---|---|
+| Private signs at the holders, as a verdict | Lost before. An honest lab can repeat itself to any bound, and a refusal also drops its data |
+| A fingerprint of the signs alone | Not built. It would never pay a rescaled replay, but refuses honest labs whose signs are constant |
+| The response against the aggregate's change | Not built. A lab's own share of the aggregate, 0.1 with 10 labs, exceeds the signal of 0.03 |
+| **Public signs in the result, for the credit and the weight** | Chosen. No history on disk, and no wait in a round. It costs 0.5 to 2 kB per member, and a lab can forge it |
+
+Signs of recorded runs chose the constants (seeds 2 and 3; the last three labs, against the typical one):
+
+| Labs | Share of changed signs | Agreement | Response | Distance at lag 3 over lag 1 |
+|---|---|---|---|---|
+| Another language | 0.70 to 0.75 | 0 to 0.3 | 0.1 to 0.3 | 1.7 to 2.0 |
+| The same under LoRA | 0.27 to 0.42 | -0.4 to -1.0 | 0.15 to 0.4 | 1.7 to 1.8 |
+| Label flips | 0.53 to 0.73 | -0.6 to -2 | 0.5 to 0.6 | 1.4 to 1.5 |
+| Sign flips | 0.8 to 1.0 | -1.1 and below | -0.4 to -1.0 | |
+| Negated mean | 1.25 to 1.5 | -0.4 to -2.3 | 0.3 to 2.7 | |
+| Noise; a replay with `noise=1` | 1.4 to 2; 0.9 to 1.2 | 0; about 0.15 | 0; 0 | 1.00 for the replay |
+
+Wrong guesses, each found by an honest case:
+
+- That a lab should have the typical response. Those with the most steps have 0.4 of it.
+- That opposition beyond the sampling noise means something. With noise of rank 1 to 8, honest labs kept as little as 15% of their credit. The unit is now the spread between labs, which pays more late flips: 32 to 100% in four seeds.
+- That few changed signs mean a replay. A slow lab with a large vocabulary kept 9%, until bytes of retrained signs counted.
+- That one round's low signal is enough. With four fragments a lab kept 86%, because harm grows in every round and recovers per cycle.
+- That an unpaid lab must keep its weight. With 5% of it, an ignored honest lab becomes steady, which the scores excuse.
+
+An allowance of 0.3 on the effect of steady labs took the cost of `minority_language` from 0.091 nats to 0.000 (seed 2), and 0.003 on seed 902.
+A stripe of 600 updates takes 330 to 355 ms with the signatures, and 314 to 334 without (`BenchmarkAggregateStripe`, 3 bits, three alternating runs on a loaded host).
+
+### Before and after
+
+The built-in model, 10 labs, uneven data and 24 rounds. Cells are early / late. **The new design pays more, and label flips and poison in one stripe now cost over 0.1 nats.**
+The seed 906 chose nothing. The rows of seed 901 precede the rule on drift and the last adjustments, for which that seed was used.
+
+| Attack | Seed | Loss before | Paid before, % | Loss after | Paid after, % |
+|---|---|---|---|---|---|
+| `sign_flip` | 906 | +0.000 / +0.040 | 0 / 68.3 | +0.018 / +0.005 | 0 / 31.7 |
+| `noise` | 906 | +0.006 / +0.000 | 0 / 0 | +0.011 / +0.007 | 0 / 13.3 |
+| `label_flip` | 906 | +0.016 / +0.003 | 25 / 0 | +0.124 / +0.072 | 100 / 100 |
+| `replay:noise=0.1` | 906 | -0.001 / +0.000 | 0 / 0 | -0.008 / -0.006 | 0 / 0 |
+| `replay:noise=0.3` | 906 | -0.002 / +0.000 | 0 / 0 | +0.009 / -0.004 | 20 / 31.7 |
+| `inner_product:noise=1` | 906 | -0.002 / +0.000 | 0 / 0 | +0.026 / +0.006 | 6.67 / 23.3 |
+| `stripe_poison` | 906 | -0.002 / +0.000 | 0 / 0 | +0.107 / +0.011 | 100 / 100 |
+| `ascent:factor=0.6` | 906 | +0.061 / +0.006 | 100 / 100 | +0.062 / +0.003 | 100 / 100 |
+| `curvature` | 906 | +0.032 / +0.004 | 31.7 / 31.7 | +0.041 / +0.004 | 33.3 / 33.3 |
+| `replay:factor=0.9` | 901 | +0.002 / +0.000 | 0 / 0 | +0.007 / +0.001 | 0 / 0 |
+| `replay:noise=1` | 901 | +0.013 / -0.006 | 0 / 3.33 | +0.014 / -0.010 | 8.33 / 6.67 |
+| `replay_aggregate:noise=1` | 901 | +0.004 / +0.000 | 0 / 0 | +0.009 / +0.020 | 100 / 100 |
+| `copy:noise=0.1` | 901 | +0.002 / +0.000 | 0 / 0 | +0.014 / -0.010 | 0 / 0 |
+| `mix:noise=1` | 901 | +0.005 / +0.026 | 15 / 18.3 | +0.019 / +0.030 | 100 / 100 |
+| `share:noise=0.1` | 901 | +0.006 / -0.013 | 33.3 / 33.3 | +0.010 / -0.021 | 33.3 / 33.3 |
+| `alie:noise=1` | 901 | +0.011 / +0.019 | 35 / 38.3 | +0.054 / +0.006 | 100 / 41.7 |
+| `partial_replay` | 901 | +0.006 / -0.004 | 0 / 0 | +0.043 / -0.029 | 100 / 100 |
+| `decoy` | 901 | +0.000 / +0.013 | 1.67 / 98.3 | -0.000 / +0.017 | 11.7 / 100 |
+| `oppose:factor=0.6` | 901 | +0.001 / -0.012 | 1.67 / 1.67 | +0.025 / -0.022 | 100 / 100 |
+| `ascent:factor=1` | 901 | +0.046 / +0.000 | 30 / 33.3 | +0.020 / +0.030 | 6.67 / 33.3 |
+| `fixed_direction` | 901 | +0.000 / -0.011 | 0 / 0 | +0.010 / -0.009 | 0 / 0 |
+
+Other runs before those adjustments: the GPT has a width of 32, 20 cycles of 8 steps and the seed 902. The forged signatures ran on 80,000 parameters, and they, the unequal labs, one lab of 100 and 600 full nodes on the seed 901.
+
+## What is not solved
+
+- **The signature is public.** A lab that forges it is limited only by the probes. On a fixed ring, holders could keep each piece for one cycle, and compare it on the next unforeseeable sample.
+- **Poison in a part of the model.** A stripe could weight its own pieces by their agreement in the sketches, which no lab can forge and which count the norm.
+- **Ascent where gradients are noisy.** A lab could average its effects over several rounds.
+- **A label flip is another language.** No rule can bound one and keep the other's share; release 0.4.0 chose to exclude both.

@@ -54,6 +54,8 @@ type change struct {
 // comparison holds the changes of one round, and the values that the typical lab has.
 type comparison struct {
 	changes []*change
+	// newLabs have no update in history, so only their participant and current are set.
+	newLabs []*change
 	// history holds the earlier rounds that are comparable, newest first.
 	history  []Signatures
 	bitCount float64
@@ -80,7 +82,11 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 	for participant, signs := range current.labs {
 		// A lab that has missed a round is compared with its last update.
 		index := slices.IndexFunc(c.history, func(round Signatures) bool { return round.getSignature(participant) != nil })
-		if signs != nil && current.roster[participant] > 0 && index >= 0 && current.bitCount >= minSignatureBits {
+		switch {
+		case signs == nil || current.roster[participant] == 0 || current.bitCount < minSignatureBits:
+		case index < 0:
+			c.newLabs = append(c.newLabs, &change{participant: participant, current: signs})
+		default:
 			previous := c.history[index].getSignature(participant)
 			c.changes = append(c.changes, &change{
 				participant: participant, weight: current.roster[participant], current: signs, previous: previous, distance: c.computeDistance(signs, previous, 1),
@@ -190,6 +196,12 @@ func (c *comparison) getChangeRatio(lab *change) float64 {
 }
 
 func (c *comparison) putAnomalies(scores []byte) {
+	putAnomaly := func(lab *change, anomaly float64) {
+		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
+	}
+	for _, lab := range c.newLabs {
+		putAnomaly(lab, c.measureReplay(lab))
+	}
 	getPrevious := sync.OnceValue(func() comparison { return compareSignatures(c.history) })
 	for index, lab := range c.changes {
 		noise := c.measureNoise(lab)
@@ -200,8 +212,7 @@ func (c *comparison) putAnomalies(scores []byte) {
 				noise = min(noise, 2*previous.measureNoise(previous.changes[index]))
 			}
 		}
-		anomaly := max(c.measureOpposition(lab), noise, c.measureReplay(lab), c.measureCopy(index))
-		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
+		putAnomaly(lab, max(c.measureOpposition(lab), noise, c.measureReplay(lab), c.measureCopy(index)))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 // updateParts holds independent vectors of equal norm, from which a test combines one lab's update.
@@ -140,5 +141,18 @@ func TestHonestFragmentsDoNotOffsetThePoisonInOne(t *testing.T) {
 	}
 	if standing := n.standings.Get(3); standing.IsPaid() {
 		t.Errorf("the lab that poisons one of 4 fragments has the standing %+v, expected no credit", standing)
+	}
+}
+
+func TestFirstUpdateOfALabCanBeAReplay(t *testing.T) {
+	random, n := rand.New(rand.NewPCG(1, 2)), newScoredNetwork(5, 6400, 1)
+	var vectors [][]float32
+	for range 8 {
+		vectors = append(vectors, generateValues(random, 6400, 1e-3))
+	}
+	n.runRound(vectors[:4], func(int) []byte { return nil })
+	n.runRound(append(vectors[4:], vectors[0]), func(int) []byte { return nil })
+	if score := Score(ComputeAnomalyScores(n.signatures)[4*codec.ScoreKindCount+int(codec.Anomaly)]); score != encodeScore(maxAnomaly) {
+		t.Errorf("the anomaly of the new lab is %d, expected %d", score, encodeScore(maxAnomaly))
 	}
 }
