@@ -56,11 +56,14 @@ The fourth row gains 1.1 s for the median lab. The slowest labs gain that only w
 
 The holders also aggregate twice. Both costs are why it applies only from chunks of 1 MiB, which is an update of 64 MiB. A light node follows one correction of each announced root.
 
+Over five seeds, on later code, the slowest round of `8b-cooperative` takes 14.2 s, and that of `8b-consumer-links` 13.6 s. With all three size limits set to one byte, 60 scenario seeds passed,
+and so did `short/cheaters` in two fragments on real processes.
+
 ## Wrong guesses
 
 - **Stepping before the certificate would gain nothing,** because the slowest labs are bound by their downlink. That held only until the download started earlier.
 - **Pipelining by stripe would need a new upload schedule.** It needed the order of the requests: each holder had started at another chunk, so that holders could supply each other.
-- **Spare pieces would cost gigabytes.** A lab sends 1.0 to 1.4 times its update, the most while f full nodes freeze.
+- **Spare pieces would cost gigabytes.** A lab sends 1.0 to 1.6 times its update, the most while f full nodes freeze.
 
 ## What remains
 

@@ -38,7 +38,7 @@ func TestOldDiskBehindALongPartitionCostsNoRoundAfterTheHealing(t *testing.T) {
 	})
 }
 
-// The checkpoint takes 128 s, or four rounds. A node that started it again after the power loss would miss the limit of twice that time.
+// The checkpoint takes 128 s, or four rounds, and the power loss comes near its end.
 func TestLabWithAnEmptyDiskResumesItsFragmentsAndDelaysNoRound(t *testing.T) {
 	t.Parallel()
 	const network = `
