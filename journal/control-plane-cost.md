@@ -122,3 +122,12 @@ Three networks of 50 nodes ran at once on 6 cores, each with one change, for fou
 
 That is 5% less CPU time in round 2, and no shorter sync time. Halving it needs fewer messages by design, such as chunks that are pushed to their planned holders. Clock samples already use existing links.
 TLS handshakes were 10% of a profile that includes the start; their share in later rounds was not measured.
+
+**At 600 nodes the gain is larger.** The same scenario on a quiet machine of 32 cores, round 2, three alternating runs each. The later version again includes all other changes since 0.4.0.
+
+| Version | CPU seconds | Sync time, s | Control MB | RSS |
+|---|---|---|---|---|
+| 0.4.0 | 1.15, 1.25, 1.21 | 17.4, 19.9, 18.8 | 1.9 to 2.0 | 70 MB |
+| With the three changes | 0.98, 0.87, 0.86 | 12.7, 12.6, 11.3 | 1.7 to 1.9 | 106 MB |
+
+The targets of 0.6 and 8 s are missed.
