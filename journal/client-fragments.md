@@ -28,6 +28,9 @@ intersection of one block of rows with one shard. Ranges, column shards and tran
 A load computes a piece before it writes it, and counts the finished ones, so a signal handler's exception [no longer costs steps](bugs/bug-interrupted-load-drops-steps.md).
 Only the loaded pieces reach the master weights. Copying all would round the others F times per update.
 
+Allocating each block's temporaries with `torch.empty` looked free. At 128M parameters it fragmented the heap to 7.28 bytes per parameter; a few reused buffers per thread gave 6.16 to 6.27.
+The first relay acknowledged every block, with three collective operations each. It now sends one command per block, and collects the errors before the last one.
+
 ## The schedule
 
 Each fragment counts its own steps, and `steps_per_round` applies to the smallest count. With one fragment that is the earlier rule, and its tests did not change.
@@ -36,5 +39,5 @@ Each fragment counts its own steps, and `steps_per_round` applies to the smalles
 
 ## Cost
 
-The package grew from 5,863 to about 6,300 lines, against the aim of not growing: about 300 for the pieces and the relay, and 140 for the fixes of SIGTERM and of data shards.
+The package grew from 5,863 to about 6,360 lines, against the aim of not growing: about 350 for the pieces and the relay, and 150 for the fixes of SIGTERM and of data shards.
 [Performance](../docs/performance.md#pytorch-client) has the times and the memory.

@@ -33,4 +33,5 @@ An exception was injected at each of 844 lines of a step, as a handler with `sys
 - **A main thread in native code runs no Python handler,** so the handler that stood in for the default action made a hung collective operation deaf to SIGTERM. A watchdog thread
   now reads the descriptor, publishes, and calls `os._exit`. It first stops the main thread in a SIGURG handler, in case that returns meanwhile. Repeating SIGTERM would run the program's handler twice.
 - **Raising in a program that has its own handler** could destroy the checkpoint that it is writing. So that is done only inside `evaluate`, and a main thread that answers SIGURG is otherwise left alone.
+- **The interpreter's last collections took 4.1 s** on a loaded host once PyTorch was imported, and 0.7 s after `gc.freeze`. The client's own exit uses it; a program's exit keeps its finalizers.
 - **Inside a load** the exception cost the overlapped steps, because a rebase in place cannot be repeated. It is now [resumed by blocks](client-fragments.md).

@@ -131,6 +131,7 @@ def restore_handler(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     ],
 )
 def test_steps_are_published_after_exception_in_any_function(cause: str, is_loading: bool) -> None:
+    run_job(cause, None, is_loading=is_loading)  # Only a thread's first job allocates its scratch memory.
     expected, (step_counts, calls) = [STEP_COUNT] + [2] * is_loading, run_job(cause, None, is_loading=is_loading)
     calls = calls[: next((index for index, call in enumerate(calls) if call[1] == "Lab.abort"), None)]
     # Without a signal, a loop that ends at a load publishes no more.

@@ -85,7 +85,9 @@ DOCTORINGS: dict[Check, Callable[[Record], None]] = {
 
 
 def test_each_check_detects_a_doctored_record(binary: Path, tmp_path: Path) -> None:
-    options = Options(binary, tmp_path / "run", "none", full_nodes=4, light_nodes=1, fragments=2, seconds=10, early_share=1)
+    options = Options(
+        binary, tmp_path / "run", "none", full_nodes=4, light_nodes=1, fragments=2, seconds=10, early_share=1
+    )
     encoded = json.dumps(asyncio.run(record_history(options)))
     for check in CHECKS:
         record = Record(json.loads(encoded))

@@ -17,6 +17,17 @@ class StorageError(RuntimeError):
     """An OSError of a temporary file, which would count as a connection error and be retried without end."""
 
 
+@contextmanager
+def _convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(
+            f"cannot keep a copy of the weights in {tempfile.gettempdir()}: {error}; "
+            "set TMPDIR to a directory with room for three copies of this host's shards"
+        ) from error
+
+
 class HostBuffer:
     """Copies between it and a GPU do not block the host, if it `is_pinned`."""
 
@@ -46,7 +57,7 @@ class HostFile:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        with self._use_file():
+        with _convert_errors():
             self._file = tempfile.TemporaryFile()  # noqa: SIM115 - It lives as long as this object.
         weakref.finalize(self, self._file.raw.close).atexit = False
 
@@ -54,7 +65,7 @@ class HostFile:
         if (values.device, values.dtype) != (HOST, piece.dtype):
             values = get_scratch("file", piece.element_count, piece.dtype).copy_(values)
         data = values.contiguous().view(torch.uint8).numpy().data
-        with self._use_file():
+        with _convert_errors(), self._lock:
             self._file.seek(piece.offset)
             self._file.write(data)
             self._file.flush()
@@ -65,22 +76,11 @@ class HostFile:
             values = torch.empty(piece.element_count, dtype=piece.dtype, device=HOST, pin_memory=True)
         else:
             values = get_scratch("file", piece.element_count, piece.dtype)
-        with self._use_file():
+        with _convert_errors(), self._lock:
             self._file.seek(piece.offset)
             byte_count = self._file.readinto(values.view(torch.uint8).numpy().data)
         assert byte_count == values.nbytes, (piece.key, byte_count, values.nbytes)
         return values.to(device, non_blocking=device.type == "cuda")
-
-    @contextmanager
-    def _use_file(self) -> Iterator[None]:
-        try:
-            with self._lock:
-                yield
-        except OSError as error:
-            raise StorageError(
-                f"cannot keep a copy of the weights in {tempfile.gettempdir()}: {error}; "
-                "set TMPDIR to a directory with room for three copies of this host's shards"
-            ) from error
 
 
 Copy = HostBuffer | HostFile
