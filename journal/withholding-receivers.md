@@ -23,7 +23,12 @@ The **plain** adversaries are `censor`, `slow_serve`, `fetch_only` and `silent`.
 before any repair, by the first copies that keep going to a faulty receiver. Holders know of it within 1.5 s.
 
 **The best design against plain adversaries was the worst against liars.** Two faulty neighbours out of four made the lab send everything to them, no holder saw progress, and the update stalled.
-A lab now acts on f+1 reports, which include a correct one, or on those of most of the neighbours that it can have. Below that, a report only makes it add receivers, which lowers the faulty share.
+A lab now acts on f+1 reports, which include a correct one, or on those of over two thirds of the neighbours that it can have. Below that, a report only makes it add receivers, which lowers the faulty share.
+
+The table's rows have a threshold of one half, and serve the distrusted receivers last. In a later network of 16 full nodes, five liars reached that half, the correct holders starved and the update was lost.
+The order of service now ignores the reports, which had gained only 0.01 to 0.05 copies. Liars that are over two thirds of a lab's neighbours can still take all its first copies.
+
+On 40 networks that no choice rested on, the plain adversaries gave 0; 0; 1.20 before that last change.
 
 **A reservation must not be exclusive.** With a timer that each request renews, a faulty node keeps a chunk from all holders. An idle neighbour therefore keeps or regains every offer.
 The reservation gains little in small networks. With 16 to 31 full nodes (18 networks) it took the copies from 1.42 to 1.33, and against liars from 1.88 to 1.73.

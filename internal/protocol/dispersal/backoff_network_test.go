@@ -39,6 +39,25 @@ adversary = [{kind = %q, nodes = "1-2", factor = %d}]
 	}
 }
 
+// Five liars are half of the lab's neighbours. See journal/withholding-receivers.md.
+func TestFalseReportsStarveNoCorrectHolder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	const text = `
+seed = 305
+labs = 17
+full_nodes = 16
+genesis = {round_period = "180s", stripes = 2}
+model = {parameters = 45_395_009, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "light", advised = true, median = "0s"}]
+host = [{false_refusal_rate = 0.0}, {nodes = "light", neighbors = "1-5"}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "30ms"}, {nodes = "light", upload_mbit = 3, inbound = false}]
+adversary = [{kind = "fetch_only", nodes = "1-5", rounds = "2-", factor = 2}]
+`
+	requireAllAccepted(t, simulateScenario(t, 2, text))
+}
+
 // See journal/bugs/bug-false-progress-holds-rounds-without-a-backoff.md.
 func TestFalseProgressHoldsOnlyTheRoundThatStartsABackoff(t *testing.T) {
 	const text = `

@@ -190,10 +190,10 @@ func (pub *publisher) receiveFailedHolders(reporter *peer, bitmap []byte) error 
 	return nil
 }
 
-// isDistrusted reports whether f+1 nodes, or most of the node's possible neighbours, have reported p as a failed holder. With a lower
+// isDistrusted reports whether f+1 nodes, or over two thirds of the node's possible neighbours, have reported p as a failed holder. With a lower
 // threshold, false reports would direct the upload to the faulty nodes (journal/withholding-receivers.md).
 func (r *roundState) isDistrusted(p *peer) bool {
-	return r.reportCounts[p.id] > min(r.Config.FaultBound(), (len(r.machine.base)+maxTemporaryNeighbors)/2)
+	return r.reportCounts[p.id] > min(r.Config.FaultBound(), (len(r.machine.base)+maxTemporaryNeighbors)*2/3)
 }
 
 // withdrawFirstCopies ends the assignment to p of those of chunks that are unacknowledged.

@@ -100,7 +100,7 @@ func (u *uploads) admitsRequest(p *peer, class sendClass, segment update.Segment
 }
 
 // selectPeer returns the peer whose request of class goes next, or nil: the one with the fewest unconfirmed segments that was
-// served longest ago. Distrusted peers get further copies last. Peers over their quota are served in proportion to what they delivered.
+// served longest ago. Peers over their quota are served in proportion to what they delivered.
 func (u *uploads) selectPeer(class sendClass) (best *peer) {
 	var bestCost float64
 	for _, p := range u.fullPeers {
@@ -108,9 +108,6 @@ func (u *uploads) selectPeer(class sendClass) (best *peer) {
 			continue
 		}
 		cost := float64(len(p.flight.sentAt))
-		if class == classOwnCopy && u.publisher.isDistrusted(p) {
-			cost += maxPendingSegments
-		}
 		if class == classOverQuota {
 			cost = u.getQuotaUse(p)
 		}
