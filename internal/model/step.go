@@ -63,13 +63,19 @@ func (s *State) Apply(results [][]byte, step Step) error {
 }
 
 // ApplyArriving is Apply and GetHash for results that may still be arriving, so that little work follows their last bytes.
-// waitForPrefix returns once the first byteCount bytes of a result are valid. After an error of that, s is invalid.
-func (s *State) ApplyArriving(results [][]byte, step Step, waitForPrefix func(stripe, byteCount int) error) error {
-	waitForAll := func(countBytes func(stripe int) int) (err error) {
-		for stripe := 0; stripe < len(results) && err == nil; stripe++ {
-			err = waitForPrefix(stripe, min(countBytes(stripe), len(results[stripe])))
+// waitForPrefix returns once the first byteCount bytes of a result are valid, and says whether all are. After an error of that, s is invalid.
+func (s *State) ApplyArriving(results [][]byte, step Step, waitForPrefix func(stripe, byteCount int) (isComplete bool, _ error)) error {
+	incompleteCount := 0
+	waitForAll := func(countBytes func(stripe int) int) error {
+		incompleteCount = 0
+		for stripe, result := range results {
+			if isComplete, err := waitForPrefix(stripe, min(countBytes(stripe), len(result))); err != nil {
+				return err
+			} else if !isComplete {
+				incompleteCount++
+			}
 		}
-		return err
+		return nil
 	}
 	if s.version == 1 {
 		if err := waitForAll(func(int) int { return math.MaxInt }); err != nil {
@@ -85,15 +91,19 @@ func (s *State) ApplyArriving(results [][]byte, step Step, waitForPrefix func(st
 		return err
 	}
 	leaves := make([]signing.Hash, s.GetBlob().GetChunkCount())
-	for start, blockCount := 0, s.layout.GetTotalBlockCount(); start < blockCount; start += stepBatchBlocks {
+	for start, blockCount := 0, s.layout.GetTotalBlockCount(); start < blockCount; {
 		end := min(start+stepBatchBlocks, blockCount)
 		if err := waitForAll(func(stripe int) int { return rules.locateResultBlock(stripe, (end-stripe+len(results)-1)/len(results)) }); err != nil {
 			return err
+		}
+		if incompleteCount == 0 { // Each batch makes the cores wait for the slowest.
+			end = blockCount
 		}
 		s.stepTiles(&rules, results, start, end, step)
 		finalBytes, momentumOffset := 4*s.layout.NewBlockCursor().GetSpan(end-1).End, checkpointHeaderSize+4*s.GetParameterCount()
 		s.hashChunks(leaves, 0, checkpointHeaderSize+finalBytes)
 		s.hashChunks(leaves, momentumOffset, momentumOffset+finalBytes)
+		start = end
 	}
 	s.hashChunks(leaves, 0, len(leaves)*CheckpointChunkSize)
 	s.setLeaves(leaves)

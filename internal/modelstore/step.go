@@ -59,11 +59,13 @@ func (s *Store) stepModel(base aggregation.Model, job *aggregation.Step, parts [
 		})
 	})
 	state, results := s.current.take(), splitResults(config, round, listMemories(parts)...)
-	err = state.ApplyArriving(results, step, func(stripe, byteCount int) error {
+	err = state.ApplyArriving(results, step, func(stripe, byteCount int) (isComplete bool, _ error) {
 		if len(parts) < len(results) { // The only part has all stripes.
 			stripe, byteCount = 0, int(parts[0].Layout.Size)
 		}
-		return parts[stripe].WaitForPrefix(s.ctx, byteCount)
+		err := parts[stripe].WaitForPrefix(s.ctx, byteCount)
+		_, tree := parts[stripe].GetContents()
+		return tree != nil, err
 	})
 	if err == nil {
 		s.putResult(fragment.Index, state)
