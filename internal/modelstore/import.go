@@ -31,7 +31,14 @@ func (f *Files) importModel(kind Kind, config *genesis.Config, round uint64, fil
 	}
 	fill := func(files []store.File) error {
 		var writeError atomic.Pointer[error]
-		options := model.NewImportOptions(config.Settings)
+		options := model.ImportOptions{ProtocolVersion: config.Settings.ProtocolVersion}
+		// The file of a larger model could fill the disk before its hash is known.
+		options.CountFragments = func(tensors []genesis.Tensor) (int, error) {
+			if count, expected := (genesis.Model{Tensors: tensors}).ParameterCount(), config.Model.ParameterCount(); count != expected {
+				return 0, fmt.Errorf("it has %d parameters, expected %d", count, expected)
+			}
+			return len(names), nil
+		}
 		options.Tensors, options.Write = config.Model.Tensors, func(fragment int, chunk []byte, offset int64) error {
 			_, err := files[fragment].WriteAt(chunk, offset)
 			if err != nil {
