@@ -15,9 +15,10 @@ import (
 
 // journal/large-models.md has the measurements behind these.
 const (
-	nodeBytesPerParameter    = 10
-	nodeBaseBytes            = 300e6
-	trainerBytesPerParameter = 8
+	nodeBytesPerParameter = 10
+	nodeBaseBytes         = 300e6
+	// A trainer adds bytes for each parameter of the model, and more for each of one fragment.
+	trainerBytesPerParameter, trainerBytesPerFragmentParameter = 2, 4
 	// processingTimePerParameter covers the upload to the node, the aggregation, the step and the download from the node.
 	processingTimePerParameter = 40 * time.Nanosecond
 	linkUtilization            = 0.75
@@ -67,11 +68,12 @@ func estimateSizing(config *genesis.Config) sizing {
 	}
 	return sizing{
 		writtenBytesPerSecond: writtenBytesPerSecond,
-		nodeMemoryBytes:       nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * float64(config.Model.ParameterCount()),
-		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)) + payloadBytes + updateBytes,
-		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
-		roundBytes:     payloadBytes + aggregateBytes,
-		updateBytes:    updateBytes, aggregateBytes: aggregateBytes,
+		nodeMemoryBytes:       nodeBaseBytes + nodeBytesPerParameter*parameterCount,
+		trainerMemoryBytes:    trainerBytesPerParameter*float64(config.Model.ParameterCount()) + trainerBytesPerFragmentParameter*parameterCount,
+		fullDiskBytes:         float64(modelstore.EstimateDiskBytes(config, true)) + payloadBytes + updateBytes,
+		lightDiskBytes:        float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
+		roundBytes:            payloadBytes + aggregateBytes,
+		updateBytes:           updateBytes, aggregateBytes: aggregateBytes,
 		linkMbit:      (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),
 		aggregateTime: time.Duration(math.Ceil(aggregateBytes*float64(len(config.Members)-len(config.FullNodes))*8/1e6/totalCapacity)) * time.Second,
 		minPeriod:     time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
@@ -88,7 +90,7 @@ func (s sizing) String() string {
 	if s.writtenBytesPerSecond > 0 {
 		diskRate = fmt.Sprintf("; %.0f MB/s, and %s of writes per day", math.Ceil(2*s.writtenBytesPerSecond/1e6), formatBytes(s.writtenBytesPerSecond*24*3600))
 	}
-	return fmt.Sprintf("needs memory: %s per node; a float32 trainer adds %s of host memory\n", formatBytes(s.nodeMemoryBytes), formatBytes(s.trainerMemoryBytes)) +
+	return fmt.Sprintf("needs memory: %s per node; a float32 trainer adds %s of host memory, divided among its sharding ranks\n", formatBytes(s.nodeMemoryBytes), formatBytes(s.trainerMemoryBytes)) +
 		fmt.Sprintf("needs disk:   %s per full node and %s per light node, with the default retention%s\n", formatBytes(s.fullDiskBytes), formatBytes(s.lightDiskBytes), diskRate) +
 		fmt.Sprintf("needs link:   %s, for up to %s per round; a light node sends %.0f MB and receives %.0f MB\n",
 			link, formatBytes(s.roundBytes), math.Ceil(s.updateBytes/1e6), math.Ceil(s.aggregateBytes/1e6)) +
