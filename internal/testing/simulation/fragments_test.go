@@ -35,3 +35,19 @@ func TestLabsDownloadTheAggregateWhileTheyUpload(t *testing.T) {
 		}
 	}
 }
+
+// The lab is two rounds behind, so each of its steps starts while it still writes the previous fragment.
+func TestLabReplaysLargeAggregatesAfterAPause(t *testing.T) {
+	report, err := simulateText(t.Context(), `
+		labs = 5
+		full_nodes = 4
+		rounds = 4
+		genesis = {round_period = "10s", stripes = 4, fragment_count = 2, update_bits = 1, result_bits = 2}
+		model = {parameters = 100_000_000, trainer = "synthetic"}
+		fault = [{kind = "pause", nodes = "4", round = 1, offset = "1s", duration = "25s"}]
+		link = [{round_trip = "20ms"}]
+		publish = [{advised = true}]`, nil)
+	if err != nil || len(report.Violations) > 0 {
+		t.Errorf("got the error %v and the report %+v, expected no violation", err, report)
+	}
+}

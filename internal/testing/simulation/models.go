@@ -171,7 +171,7 @@ func (e *modelExecutor) finalizeModel(model *aggregation.Model) {
 
 // getFragmentSize returns the bytes of the checkpoint of the fragment that round carries.
 func (e *modelExecutor) getFragmentSize(round uint64) int {
-	return e.getBlobSize(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Index: uint8(e.genesis.FragmentIndex(round)), Round: e.current.Round})
+	return e.getBlobSize(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Index: uint8(e.genesis.FragmentIndex(round)), Round: e.storage.head.CertifiedRound})
 }
 
 func (e *modelExecutor) finishSwap() {
