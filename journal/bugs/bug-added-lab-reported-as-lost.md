@@ -10,5 +10,5 @@ Status: fixed
   1. An added lab finished its first catch-up after the advised time. The checker excused a restart at that time, but not a first start. This reproduces in the simulator from a round trip of 30 ms with fsyncs of 40 ms.
   2. With 28 nodes on one core, a kill was recorded 2.8 s after its trigger, while the node's log ended at the trigger. The launcher took the entry's time after the signal.
   3. In the same run a trainer finished 0.36 s before the deadline, after the advised time but within the checker's 0.25 s, and its node needed longer than that. That is below the resource floors.
-- **Fix:** The checker counts an added lab as disconnected until 5 s after its first opening, unless it published in time. A fault's entry has the time before its signal. The guarantee names the condition that the node signs.
+- **Fix:** The checker counts an added lab as disconnected until 5 s after its first opening, unless it published in time or its signing node still advised a later publish. A fault's entry has the time before its signal. The guarantee names the condition that the node signs.
 - **Tests:** `TestAddedLabThatOpensARoundAfterTheAdviceLosesNoTimelyUpdate` and `TestAdviceHoldsForLabsThatStartLateInARound`. Effect 2 has no test.

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -31,6 +32,11 @@ const reconnectionTime = 5 * time.Second
 
 // maxOutageLead is how long before the deadline an outage may end and still excuse a lab without a timely publish.
 const maxOutageLead = 15 * time.Second
+
+// HasAdvice reports whether status promises that an update of round is timely if it is published as advised.
+func HasAdvice(status replica.Status, round uint64) bool {
+	return status.Round == round && status.IsCurrent && status.NotSigningReason == "" && status.TimeToDeadline > status.PublishLead
+}
 
 // roundAccount holds the result of every honest lab of a round.
 type roundAccount struct {
@@ -143,7 +149,7 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		return LabAbsent
 	case hasRecentOutage && node.isDisconnectedDuring(min(limit, firstCut), limit):
 		return LabDisconnected
-	case index >= len(h.GetConfig(1).Members) && node.firstOpening.add(reconnectionTime) > limit:
+	case index >= len(h.GetConfig(1).Members) && !steps.hasAdvice && node.firstOpening.add(reconnectionTime) > limit:
 		return LabDisconnected // An added lab's first catch-up ends at any time of a round.
 	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start uncleanStart) bool { return h.mustAbstain(start, round, firstCut) }):
 		return LabRecovering

@@ -3,6 +3,7 @@ package history
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -71,6 +72,32 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 				t.Errorf("%d of %d honest labs are timely, with lab 5 %s", round.TimelyHonestCount, round.HonestCount, test.expected)
 			}
 		})
+	}
+}
+
+func TestAddedLabIsExcusedOnlyWithoutAdvice(t *testing.T) {
+	const addedLab = testLabCount - 1
+	run := newTestRun(t, "[[publish]]\nadvised = true\n", testEdits{})
+	config := *run.Config
+	config.Members = config.Members[:addedLab]
+	limit := getTestTime(2, 10)
+	for _, test := range []struct {
+		lead     time.Duration
+		kinds    []Kind
+		expected string
+	}{
+		{4 * time.Second, []Kind{KindOpen}, LabDisconnected},
+		{4 * time.Second, []Kind{KindOpen, KindAdvice}, LabLost},
+		{6 * time.Second, []Kind{KindOpen}, LabLost},
+	} {
+		history := New(run.scenario, &config)
+		for _, kind := range test.kinds {
+			history.addStep(Entry{Time: limit.add(-test.lead), Kind: kind, Node: addedLab, Round: 2})
+		}
+		decision := certificate.DecisionEntry{Participant: addedLab, Reason: "missing"}
+		if result := history.classifyExclusion(2, decision, history.getRound(2).nodes[addedLab], getTestTime(2, 0), limit, limit); result != test.expected {
+			t.Errorf("with the entries %v at %v before the limit the lab is %s, expected %s", test.kinds, test.lead, result, test.expected)
+		}
 	}
 }
 

@@ -51,6 +51,8 @@ const (
 	KindOpen Kind = "open"
 	// KindTrained: the built-in trainer has its update, and waits for its publish time.
 	KindTrained Kind = "trained"
+	// KindAdvice: the trainer has seen a status for which HasAdvice holds.
+	KindAdvice Kind = "advice"
 	// KindPublish has PayloadHash, ByteCount and, for the recomputation, Pieces.
 	KindPublish  Kind = "publish"
 	KindDeadline Kind = "deadline"

@@ -50,6 +50,7 @@ type nodeRound struct {
 	stepTimes map[Kind]Time
 
 	publishes       []Entry
+	hasAdvice       bool
 	refusalCode     string
 	decisionDigests []signing.Hash
 	modelHashes     []signing.Hash
@@ -161,6 +162,8 @@ func (h *History) addStep(entry Entry) {
 		setFirstTime(&h.nodes[entry.Node].firstOpening)
 	case KindTrained:
 		setFirstTime(&steps.trained)
+	case KindAdvice:
+		steps.hasAdvice = true
 	case KindPublish:
 		if !slices.ContainsFunc(steps.publishes, func(other Entry) bool { return other.PayloadHash == entry.PayloadHash }) {
 			steps.publishes = append(steps.publishes, entry)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -46,7 +47,16 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 			n.host.After(s.GetLateDelay(), func() { r.publishUpdate(n, round) })
 		})
 	case schedule.IsAdvised:
-		n.runBeforeDeadline(func() time.Duration { return n.getStatus().PublishLead }, publishAfterDelay)
+		reportAdvice := sync.OnceFunc(func() {
+			n.host.RunSerially(func() { r.addEntry(history.Entry{Kind: history.KindAdvice, Node: int(n.id), Round: round}) })
+		})
+		n.runBeforeDeadline(func() time.Duration {
+			status := n.getStatus()
+			if history.HasAdvice(status, round) {
+				reportAdvice()
+			}
+			return status.PublishLead
+		}, publishAfterDelay)
 	case schedule.BeforeDeadline != 0:
 		n.runBeforeDeadline(func() time.Duration { return schedule.BeforeDeadline }, publishAfterDelay)
 	default:

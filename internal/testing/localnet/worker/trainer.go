@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -180,7 +181,13 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 		parallel.Sleep(roundContext, w.scenario.GetLateDelay())
 		w.reportAttack(lateIndex, round)
 	case schedule.IsAdvised:
-		waitForDeadline(roundContext, running, func(status node.Status) time.Duration { return status.PublishLead })
+		reportAdvice := sync.OnceFunc(func() { w.reportEntry(history.Entry{Kind: history.KindAdvice, Round: round}) })
+		waitForDeadline(roundContext, running, func(status node.Status) time.Duration {
+			if history.HasAdvice(status, round) {
+				reportAdvice()
+			}
+			return status.PublishLead
+		})
 		parallel.Sleep(roundContext, schedule.Delay)
 	case schedule.BeforeDeadline != 0:
 		waitForDeadline(roundContext, running, func(node.Status) time.Duration { return schedule.BeforeDeadline })
