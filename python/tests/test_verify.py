@@ -10,10 +10,19 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from support import AdversarialRun
+from localnet import run_scenario
+from support import TIMEOUT_SECONDS, AdversarialRun
 
 from jinhollow_verify import InvalidDocumentError, ed25519, parse_documents, parse_genesis, verify_document
 from jinhollow_verify.merkle import compute_root
+
+FRAGMENT_SCENARIO = """
+labs = 4
+full_nodes = 4
+rounds = 0
+genesis = {round_period = "10s", fragment_count = 3, result_bits = 2}
+model = {trainer = "synthetic", parameters = 6000}
+"""
 
 
 def generate_mutations(value: Any) -> Iterator[Any]:
@@ -85,6 +94,37 @@ def test_command_agrees_with_go_verifier(adversarial_run: AdversarialRun, binary
         # -S removes site-packages: the checker needs only the standard library.
         for command in ([sys.executable, "-S", "-m", "jinhollow_verify"], [binary, "verify"]):
             assert subprocess.call([*command, "--genesis", genesis_file, document_file]) == expected_code
+
+
+def test_both_verifiers_check_fragment_hashes(binary: Path, tmp_path: Path) -> None:
+    with run_scenario(binary, tmp_path, FRAGMENT_SCENARIO) as nodes:
+        client = nodes[0].create_client()
+        client.get_model(2, wait=TIMEOUT_SECONDS)
+        previous, valid = client.get_round(1), client.get_round(2)
+    hashes = valid["fragment_hashes"]
+    assert len(hashes) == 3 and hashes != previous["fragment_hashes"]
+    model_keys = ("model_hash", "aggregate_root", "model_certificate")
+    without_hashes = {key: value for key, value in valid.items() if key != "fragment_hashes"}
+    without_model = {key: value for key, value in without_hashes.items() if key != "standings"}
+    without_model |= dict.fromkeys(model_keys)
+    altered_lists = [
+        *generate_mutations(hashes),
+        *(hashes[::-1], hashes[:-1], [*hashes, hashes[0]], ["".join(hashes)], [], None),
+        *(previous["fragment_hashes"], [valid["model_hash"]]),
+    ]
+    invalid_documents = [
+        *(valid | {"fragment_hashes": altered} for altered in altered_lists),
+        without_hashes,
+        without_model | {"fragment_hashes": hashes},
+        valid | {key: previous[key] for key in ("model_hash", "fragment_hashes")},
+    ]
+    genesis_file, document_file = tmp_path / "network" / "genesis.toml", tmp_path / "round.json"
+    for documents, expected_code in (([valid, without_model], 0), (invalid_documents, 1)):
+        for document in documents:
+            document_file.write_text(json.dumps(document))
+            for command in ([sys.executable, "-S", "-m", "jinhollow_verify"], [binary, "verify"]):
+                code = subprocess.call([*command, "--genesis", genesis_file, document_file])
+                assert code == expected_code, (command, document.get("fragment_hashes"))
 
 
 @pytest.mark.parametrize("text", [b"", b"[]", b"\xff", 100_000 * b"["])
