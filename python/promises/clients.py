@@ -7,6 +7,7 @@ from random import Random
 from typing import Any
 
 from promises.network import UNKNOWN_OUTCOME, Network, Node
+from promises.record import WEIGHT_PREFIX_COUNT
 from promises.updates import encode_safetensors
 
 ABSENT_SCORE, TYPICAL_SCORE, HARMFUL_SCORE = 0, 144, 96
@@ -62,6 +63,16 @@ async def follow_rounds(network: Network, node: Node, _: Random) -> None:
             await asyncio.sleep(0.05)
 
 
+async def read_model(network: Network, node: Node, number: int, generator: Random) -> None:
+    """Download the weights and the checkpoint after round `number`, and a range of one fragment."""
+    await network.request_round(node, "model", "models/{}", number)
+    await network.request_round(node, "checkpoint", "checkpoints/{}", number)
+    index = generator.randrange(network.fragment_count)
+    first = generator.randrange(4 * min(network.parameter_count, WEIGHT_PREFIX_COUNT))
+    path, byte_range = f"models/{number}/fragments/{index}", [first, first + generator.randrange(256)]
+    await network.send_request(node, "fragment", path, round=number, fragment=index, range=byte_range)
+
+
 async def read_history(network: Network, node: Node, generator: Random) -> None:
     while True:
         await asyncio.sleep(generator.uniform(1, 3))
@@ -73,7 +84,12 @@ async def read_history(network: Network, node: Node, generator: Random) -> None:
         await network.request_round(node, "progress", "rounds/{}/progress", number)
         await network.send_request(node, "ledger", f"ledger?first_round={max(1, network.decided_round - 1)}")
         if generator.random() < 100_000 / network.parameter_count / network.fragment_count:
-            await network.request_round(node, "model", "models/{}", number)
+            await read_model(
+                network,
+                node,
+                generator.choice([number, max(1, number - generator.randrange(8 * network.fragment_count))]),
+                generator,
+            )
 
 
 READERS = (poll_status, confirm_status, follow_rounds, read_history)

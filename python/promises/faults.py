@@ -1,6 +1,7 @@
 """Faults of processes, links, resources and disks. Each one ends by restoring what it has broken."""
 
 import asyncio
+import contextlib
 import resource
 import shutil
 import signal
@@ -398,4 +399,37 @@ async def restore_minority_snapshots(network: Network, generator: Random) -> Non
     erase_disks(network, nodes)
     for node in nodes:
         (node.directory / "snapshot").rename(node.directory / "data")
+    network.start_nodes(nodes)
+
+
+# Model files
+
+
+async def crash_before_fragment_write(network: Network, generator: Random) -> None:
+    """Nodes crash once one of them has stored an aggregate, which precedes its signature and the fragment's file."""
+    nodes = generator.choice([choose_minority(network, generator), network.full, network.nodes])
+    directory, number = nodes[0].directory / "data" / "models", network.decided_round + 1
+    end = network.get_time() + 2 * network.get_current_period()
+    while not (directory / f"aggregate-{number}").exists() and network.get_time() < end:
+        await asyncio.sleep(0.001)
+    await asyncio.sleep(generator.choice([0, generator.uniform(0, 0.08)]))
+    network.kill_nodes(nodes)
+    await asyncio.sleep(generator.uniform(0, 1))
+    network.start_nodes(nodes)
+
+
+async def damage_model_files(network: Network, generator: Random) -> None:
+    """About half of the model files of some nodes get a flipped bit or are truncated, perhaps during a restart."""
+    nodes = choose_minority(network, generator)
+    network.kill_nodes(nodes[: generator.choice([0, len(nodes)])])
+    for node in nodes:
+        for path in sorted((node.directory / "data" / "models").iterdir()):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                if path.suffix != ".tmp" and (content := file.read()) and generator.random() < 0.5:
+                    offset = file.seek(generator.randrange(len(content)))
+                    if generator.random() < 0.7:
+                        file.write(bytes([content[offset] ^ 1]))
+                    else:
+                        file.truncate()
+        network.record_event("model_damage", node=node.index)
     network.start_nodes(nodes)

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from promises.checkpoints import compute_fragment_hash, split_checkpoint_file
 from promises.proxy import BlockMode, Link, Proxy, Stream
 from promises.record import WEIGHT_PREFIX_COUNT, Event
 from promises.updates import encode_safetensors
@@ -277,16 +278,20 @@ class Network:
     async def send_request(
         self, node: Node, kind: str, path: str, method: str = "GET", content: bytes = b"", **fields: Any
     ) -> tuple[int, Any]:
-        """Record a request with `fields`, and return its HTTP status code and its body."""
+        """Record a request with `fields`, and return its HTTP status code and its body. The field `range` is a header."""
         if not (process := node.process):
             return UNKNOWN_OUTCOME, {}
         start = self.get_time()
         fields.update(node=node.index, start_count=node.start_count, path=path, start=start)
         try:
-            code, headers, response = await self._exchange(node, f"{method} /v1/{path}", content)
+            range_header = "Range: bytes={}-{}\r\n".format(*fields["range"]) if "range" in fields else ""
+            code, headers, response = await self._exchange(
+                node, f"{method} /v1/{path} HTTP/1.1\r\n{range_header}", content
+            )
             body = self._decode_body(kind, code, response)
             fields["is_current"] = headers.get("jinhollow-current") == "true"
             fields.update({"etag": headers["etag"].strip('"')} if "etag" in headers else {})
+            fields.update({"content_range": headers["content-range"]} if "content-range" in headers else {})
         except (OSError, asyncio.IncompleteReadError) as error:
             code, body = UNKNOWN_OUTCOME, {"code": type(error).__name__}
         self.record_event(kind, code=code, body=body, **fields)
@@ -301,7 +306,7 @@ class Network:
                 node.status, node.status_time = body, self.get_time()
         return code, body
 
-    async def _exchange(self, node: Node, request_line: str, content: bytes) -> tuple[int, dict[str, str], bytes]:
+    async def _exchange(self, node: Node, head: str, content: bytes) -> tuple[int, dict[str, str], bytes]:
         process = node.process
         while node.idle_streams and node.idle_streams[-1][0].at_eof():
             node.idle_streams.pop()[1].close()
@@ -310,7 +315,7 @@ class Network:
         else:
             reader, writer = await asyncio.open_connection(self.host, FIRST_API_PORT + node.index)
         try:
-            head = f"{request_line} HTTP/1.1\r\nHost: {self.host}\r\nAuthorization: Bearer {node.token}\r\n"
+            head += f"Host: {self.host}\r\nAuthorization: Bearer {node.token}\r\n"
             writer.write(f"{head}Content-Length: {len(content)}\r\n\r\n".encode() + content)
             code, headers, response = await read_response(reader)
         except BaseException:
@@ -327,6 +332,15 @@ class Network:
         if kind == "status":
             status = {key: value for key, value in json.loads(response).items() if key not in _UNRECORDED_STATUS_KEYS}
             return status | {"recent_rounds": status["recent_rounds"][-2:]} if code == 200 else status
+        if code == 206:
+            return {"content": response.hex()}
+        if kind == "checkpoint" and code == 200:
+            description, fragments = split_checkpoint_file(response, self.parameter_count)
+            return {
+                "model_hash": description["model_hash"],
+                "computed_hashes": [compute_fragment_hash(*fragment) for fragment in fragments],
+                "weights_sha256": [self._record_weights(memoryview(weights)) for weights, _ in fragments],
+            }
         if kind not in ("model", "fragment") or code != 200:
             return self._bodies.get(response) or self._bodies.setdefault(response, json.loads(response))
         weights = memoryview(response)[8 + struct.unpack_from("<Q", response)[0] :]

@@ -125,7 +125,8 @@ async def fetch_pinned_checkpoint(network: Network, generator: Random) -> None:
     number, holder = network.finalized_round - 1 | 1, generator.choice(network.full)
     fetchers = generator.sample([node for node in network.nodes if node is not holder], 2)
     await repeat_request(network, holder, "pin", f"pins/{number}", "PUT", round=number)
-    await network.wait_until(lambda: network.finalized_round > number + 12, 13 * get_timeout(network))
+    age = 12 * network.fragment_count
+    await network.wait_until(lambda: network.finalized_round > number + age, (age + 1) * get_timeout(network))
     for node in fetchers:
         request = repeat_request(network, node, "pin", f"pins/{number}", "PUT", round=number)
         await run_with_fault(network, generator, request)

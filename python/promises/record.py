@@ -170,7 +170,7 @@ class Record:
     def list_served_fragments(self) -> list[tuple[str, str, Event]]:
         """Return the certified hash, the digest of the served weights, and the request, for each fragment in a download."""
         served = []
-        for event in self.list_replies("model", "fragment"):
+        for event in self.list_replies("model", "fragment", "checkpoint"):
             if hashes := self.get_fragment_hashes(event["round"]):
                 hashes = [hashes[event["fragment"]]] if "fragment" in event else hashes
                 served += [(*pair, event) for pair in zip(hashes, event["body"]["weights_sha256"], strict=True)]

@@ -40,6 +40,7 @@ PROFILES: dict[str, list[Fault]] = {
     ],
     "resources": [faults.exhaust_descriptors, faults.fail_writes],
     "disks": [faults.erase_minority_disks, faults.restore_minority_snapshots],
+    "models": [faults.crash_before_fragment_write, faults.damage_model_files],
     "long": [faults.outlast_retention, faults.move_outage, faults.drop_minority_connections, faults.restart_in_turn],
     "uploads": [faults.interrupt_uploads, faults.interrupt_receivers, faults.reset_links_during_upload],
     "votes": [operations.vote_across_another_vote, operations.roll_back_model, operations.skip_lost_payloads],

@@ -14,9 +14,12 @@ from promises.updates import decode_values, quantize_values
 
 Assertions = Iterator[tuple[bool, Event | str]]
 
-RETAINED_ROUND_COUNT = 8
+RETAINED_CYCLE_COUNT = 8
 REPUTATION_RECOVERY = 8
 MAX_PAID_HARM = 127
+MAX_FREE_HARM = 64
+"""A greater harm caps the reputation."""
+REPAIR_SECONDS = 5
 _STATEMENT_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest", "next_seed")
 _MODEL_KEYS = ("model_hash", "fragment_hashes", "aggregate_root", "standings")
 
@@ -44,7 +47,7 @@ def check_agreement(record: Record) -> Assertions:
     digests: dict[str, str] = {}
     for fragment_hash, digest, event in record.list_served_fragments():
         yield digests.setdefault(fragment_hash, digest) == digest, event
-        yield event["kind"] == "model" or event["etag"] == fragment_hash, event
+        yield event["kind"] != "fragment" or event["etag"] == fragment_hash, event
     size, indexes = record.genesis["parameter_count"], range(record.fragment_count)
     for event in record.list_replies("network"):
         yield (
@@ -66,13 +69,35 @@ def check_agreement(record: Record) -> Assertions:
         yield document["previous_digest"] == digest, f"round {number} does not extend round {number - 1}"
 
 
+def check_downloads(record: Record) -> Assertions:
+    """A checkpoint file hashes to the certified fragments, and a range has the bytes of the whole fragment."""
+    for event in record.list_replies("model", "checkpoint"):
+        if record.has_model(number := event["round"]):
+            yield event.get("etag", event["body"].get("model_hash")) == record.documents[number]["model_hash"], event
+            if event["kind"] == "checkpoint":
+                record.tallies["hashed checkpoints"] += 1
+                yield event["body"]["computed_hashes"] == record.get_fragment_hashes(number), event
+    prefixes = {event["weights_sha256"]: bytes.fromhex(event["prefix"]) for event in record.by_kind["weights"]}
+    weights = {fragment_hash: prefixes[digest] for fragment_hash, digest, _ in record.list_served_fragments()}
+    for event in record.by_kind["fragment"]:
+        if event["code"] == 206 and (hashes := record.get_fragment_hashes(event["round"])):
+            (first, last), size = event["range"], int(event["content_range"].split("/")[1])
+            content, last = bytes.fromhex(event["body"]["content"]), min(last, size - 1)
+            yield event["content_range"] == f"bytes {first}-{last}/{size}" and len(content) == last + 1 - first, event
+            yield event["etag"] == hashes[event["fragment"]], event
+            offset = first - (size - 4 * record.genesis["parameter_count"])
+            if offset >= 0 and event["etag"] in weights:
+                record.tallies["compared ranges"] += 1
+                yield content.startswith(weights[event["etag"]][offset : offset + len(content)]), event
+
+
 def check_durability(record: Record) -> Assertions:
     """A node keeps reporting what it has reported, also after a crash."""
     model_reports: dict[int, Timeline] = defaultdict(Timeline)
     for event in record.events:
         if not event.get("code") or record.is_restoring(node := event["node"], event["end"]):
             continue
-        kind, body, start, is_ok = event["kind"], event["body"], event["start"], event["code"] == 200
+        kind, body, start, is_ok = event["kind"], event["body"], event["start"], event["code"] in (200, 206)
         finalized_round = record.finalized[node].get_round_before(start)
         if kind == "status" and is_ok:
             yield body["decided_round"] >= record.decided[node].get_round_before(start), event
@@ -84,12 +109,37 @@ def check_durability(record: Record) -> Assertions:
             elif kind == "round" and is_ok:
                 yield event["round"] > model_reports[node].get_round_before(start), event
         elif (
-            kind in ("model", "fragment", "contributions")
+            kind in ("model", "fragment", "checkpoint", "contributions")
             and event["round"] <= finalized_round
             and is_retained(record, event)
         ):
             is_pruned_aggregate = kind == "contributions" and event["code"] == 410
-            yield is_ok or is_pruned_aggregate or "stopping" in record.get_request_states(event), event
+            is_stopping = "stopping" in record.get_request_states(event)
+            yield is_ok or is_pruned_aggregate or is_stopping or is_repairing(record, event), event
+
+
+def is_repairing(record: Record, request: Event) -> bool:
+    """Return whether damaged model files excuse the answer: until the node is current, or has had time to fetch them."""
+    times = [
+        e["end"] for e in record.by_kind["model_damage"] if e["node"] == request["node"] and e["end"] < request["end"]
+    ]
+    if not times:
+        return False
+    if request["code"] == 404:
+        statuses = [
+            e for e in record.statuses[request["node"]] if times[-1] < e["start"] and e["end"] < request["start"]
+        ]
+        return not request["is_current"] and not any(event["body"]["current"] for event in statuses)
+    # The first request finds the damage of an aggregate, and does not wait for the repair.
+    return (
+        request["code"] == 503
+        and request["kind"] == "contributions"
+        and not any(
+            (event["node"], event["round"], event["code"]) == (request["node"], request["round"], 503)
+            and times[-1] < event["start"] < request["start"] - REPAIR_SECONDS
+            for event in record.by_kind["contributions"]
+        )
+    )
 
 
 def is_retained(record: Record, request: Event) -> bool:
@@ -99,7 +149,8 @@ def is_retained(record: Record, request: Event) -> bool:
         return True
     # A node that has passed the round through a checkpoint needs a peer for its model.
     has_passed = record.finalized[node].get_time(number) > record.finalized[None].get_time(number + 1)
-    is_recent = number > record.finalized[None].get_round_before(request["end"] + 0.5) - RETAINED_ROUND_COUNT + 1
+    last_round = record.finalized[None].get_round_before(request["end"] + 0.5)
+    is_recent = number > last_round - RETAINED_CYCLE_COUNT * record.fragment_count + 1
     return is_recent and (not has_passed or record.get_request_states(request) == {"connected"})
 
 
@@ -249,7 +300,7 @@ def check_standings(record: Record) -> Assertions:
             before, after = record.get_standing(node, number - 1), record.get_standing(node, number)
             record.tallies["lowered standings"] += after != (FULL_REPUTATION, 0)
             holds = after[0] <= before[0] + recovery if record.takes_step(number) else after == before
-            holds &= node in harmful_labs or (after[0] == FULL_REPUTATION and after[1] <= MAX_PAID_HARM)
+            holds &= node in harmful_labs or (after[0] == FULL_REPUTATION and after[1] <= MAX_FREE_HARM)
             yield holds, f"round {number} changes the standing of node {node} from {before} to {after}"
 
 

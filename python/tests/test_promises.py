@@ -54,6 +54,7 @@ def make_confirmed_status_stale(record: Record) -> None:
 DOCTORINGS: dict[Check, Callable[[Record], None]] = {
     safety.check_certificates: remove_signature,
     safety.check_agreement: lambda record: get_last_status(record)["body"].update(finalized_round=1),
+    safety.check_downloads: lambda record: record.list_replies("checkpoint")[-1]["body"]["computed_hashes"].reverse(),
     safety.check_durability: lambda record: record.list_replies("round")[-1].update(round=1, code=404),
     safety.check_publish_answers: lambda record: update_all(
         record.attempts[NODE, ROUND], code=409, body={"code": "late"}
