@@ -9,8 +9,10 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [aggregate](aggregate.md) | The aggregate and the state of version 2 |
 | [agreement-cost](agreement-cost.md) | The cost of agreement at 600 full nodes |
 | [announced-rosters](announced-rosters.md) | Removed full nodes learn the later rosters |
+| [any-holders](any-holders.md) | Any f+1 holders, and the transfer at 45 full nodes |
 | [api-limits](api-limits.md) | Limits of the HTTP API |
 | [api-tokens](api-tokens.md) | Three API tokens |
+| [api-transfers](api-transfers.md) | Moving a fragment through the HTTP API |
 | [attacks-0.4.0](attacks-0.4.0.md) | Attacks on release 0.4.0 |
 | [audit-defenses](audit-defenses.md) | Behavior checks |
 | [audit-design](audit-design.md) | What the audit reads, and when it answers |
@@ -18,6 +20,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [baseline](baseline.md) | The baseline: v0.1.0 |
 | [catch-up](catch-up.md) | Catch-up and retention |
 | [client-data-and-schedule](client-data-and-schedule.md) | One data order and one learning rate for all labs |
+| [client-fragments](client-fragments.md) | The client's copies of a model in fragments |
 | [client-invariant](client-invariant.md) | The client checks what the optimizer trains |
 | [client-schedule](client-schedule.md) | The client's schedule and weight state |
 | [client-termination](client-termination.md) | SIGTERM in the client |
@@ -36,6 +39,9 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [fetch-rule](fetch-rule.md) | The fetch rule |
 | [flooders](flooders.md) | Flooders, early cutters and dripping full nodes |
 | [fork-floods](fork-floods.md) | Fork floods |
+| [fragment-formats](fragment-formats.md) | How a model is cut, hashed and founded in fragments |
+| [fragment-storage](fragment-storage.md) | Storing the model in fragments |
+| [fragments](fragments.md) | Rounds in fragments |
 | [giving-up](giving-up.md) | When a node stops waiting for an update |
 | [grace-steps](grace-steps.md) | A grace period that needs a quorum |
 | [homomorphic-commitment](homomorphic-commitment.md) | Can a homomorphic commitment replace replicated aggregation? |
@@ -69,12 +75,14 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [sealed-updates](sealed-updates.md) | Sealed updates |
 | [sessions](sessions.md) | Sessions: one signer per key and round |
 | [simulator](simulator.md) | The simulator |
+| [simulator-shards](simulator-shards.md) | Shards in the simulator |
 | [source-selection](source-selection.md) | Choosing sources by delivered rate |
 | [status-page](status-page.md) | The status page |
 | [stopped-leaders](stopped-leaders.md) | Stopped leaders |
 | [stripes](stripes.md) | Stripes |
 | [structure](structure.md) | Real storage code in the simulator, the parts of a round, and own types for indexes |
 | [surviving-proposals](surviving-proposals.md) | Proposals that survive other votes |
+| [sync-floor](sync-floor.md) | Sync time against its floor, after the exact audit |
 | [timing](timing.md) | One schedule for all timers |
 | [transport](transport.md) | Transport |
 | [update-bits](update-bits.md) | Updates of 1, 2 or 3 bits |
@@ -85,3 +93,4 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [waiting-for-updates](waiting-for-updates.md) | Waiting for an update while it is arriving |
 | [weights](weights.md) | Weights for unequal labs |
 | [wide-area](wide-area.md) | Confirming on separate machines |
+| [withholding-receivers](withholding-receivers.md) | Receivers that acknowledge chunks and withhold them |
