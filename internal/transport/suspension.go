@@ -28,6 +28,10 @@ func (h *Host) SetSuspended(ids []genesis.Participant) {
 		}
 		if p.link != nil {
 			p.link.control.close(errSuspended)
+			h.replaceLink(p, nil)
+		}
+		if p.awaitingHello != nil {
+			p.awaitingHello.close(errSuspended)
 		}
 		if p.inboundCalls != nil {
 			p.inboundCalls.close(errSuspended)
