@@ -200,6 +200,33 @@ func TestMatchesReference(t *testing.T) {
 	}
 }
 
+// A holder computes early results before its audit has validated the pieces.
+func TestAggregateOfMalformedPiecesDoesNotPanic(t *testing.T) {
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		rules := newEqualRules(codec.NewLayout(generateTensors(random), 1+random.IntN(3)), 4+random.IntN(6))
+		rules.Layout.Width, rules.ResultBits = codec.Width(1+random.IntN(3)), 2+2*random.IntN(2)
+		updates, malformedShare := make([][][]byte, len(rules.Roster)), random.Float64()
+		for participant := range updates {
+			rules.Roster[participant] = 1 + random.IntN([]int{1, genesis.MaxWeight}[seed%2])
+			lowCode := random.IntN(256)
+			updates[participant] = generateRawUpdate(random, rules.Layout, lowCode, min(lowCode+random.IntN(20), 255))
+			for _, piece := range updates[participant] {
+				if random.Float64() > malformedShare {
+					continue
+				}
+				// The last two bytes are the piece's norm key, which the audit compares with its blocks.
+				start := []int{0, len(piece) - 2, len(piece) - 4}[random.IntN(3)]
+				andMask, orMask := []byte{0, 255}[random.IntN(2)], []byte{0, 0, 255}[random.IntN(3)]
+				for index := start; index < len(piece); index++ {
+					piece[index] = byte(random.Uint32())&andMask | orMask
+				}
+			}
+		}
+		aggregateUpdates(rules, updates)
+	}
+}
+
 func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 	tensors := []genesis.Tensor{{Shape: []int{8 * codec.BlockSize}}}
 	rules := newEqualRules(codec.NewLayout(tensors, 1), MaxUpdateCount)
