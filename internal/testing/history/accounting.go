@@ -149,7 +149,7 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		return LabAbsent
 	case hasRecentOutage && node.isDisconnectedDuring(min(limit, firstCut), limit):
 		return LabDisconnected
-	case index >= len(h.GetConfig(1).Members) && !steps.hasAdvice && node.firstOpening.add(reconnectionTime) > limit:
+	case index >= len(h.GetConfig(1).Members) && !steps.hasAdvice && steps.open == node.firstOpening && steps.open.add(reconnectionTime) > limit:
 		return LabDisconnected // An added lab's first catch-up ends at any time of a round.
 	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start uncleanStart) bool { return h.mustAbstain(start, round, firstCut) }):
 		return LabRecovering

@@ -204,6 +204,28 @@ func TestCheckerJudgesHistories(t *testing.T) {
 	}
 }
 
+// The added lab has been up since the start of the run, and publishes nothing in round 2.
+func TestFirstCatchUpExcusesAnAddedLabOnlyInItsFirstRound(t *testing.T) {
+	run := newTestRun(t, "[[publish]]\nadvised = true", testEdits{})
+	limit := getTestTime(2, 10)
+	for _, test := range []struct {
+		opening, firstOpening Time
+		expected              string
+	}{
+		{getTestTime(2, 6), getTestTime(2, 6), LabDisconnected},
+		{getTestTime(2, 4), getTestTime(2, 4), LabLost},
+		{getTestTime(2, 6), getTestTime(1, 6), LabLost},
+		{0, getTestTime(4, 0), LabLost},
+	} {
+		h := New(run.scenario, run.Config)
+		h.nodes = append(h.nodes, nodeHistory{firstOpening: test.firstOpening})
+		decision := certificate.DecisionEntry{Participant: testLabCount}
+		if result := h.classifyExclusion(2, decision, &nodeRound{open: test.opening}, getTestTime(2, 0), limit, limit); result != test.expected {
+			t.Errorf("%+v: the result is %q", test, result)
+		}
+	}
+}
+
 func TestFragmentedModelsAreRecomputed(t *testing.T) {
 	const settings = "genesis = {fragment_count = 3, result_bits = 2}"
 	if report := newTestRun(t, settings, testEdits{}).buildReport(); len(report.Violations) > 0 || report.RecomputedRounds != testRoundCount {
