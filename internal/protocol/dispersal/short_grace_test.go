@@ -21,7 +21,8 @@ func TestSubstitutesFetchWhileTheAuditWaitsForACrashedLab(t *testing.T) {
 	if f.entries[labs[1]].stored == allChunks {
 		t.Error("the node has fetched all chunks in the first half of the grace period")
 	}
-	for len(f.unavailable) == 0 && f.now < f.timing.Grace()-f.timing.Feedback() {
+	// The substitute needs time for its audit, and then one Feedback for its endorsement.
+	for len(f.unavailable) == 0 && f.now < f.timing.Grace()-f.timing.Feedback()-f.timing.Scale(2*time.Second) {
 		f.advance(10*millisecond, peer)
 	}
 	f.requireStored(labs[1], allChunks)

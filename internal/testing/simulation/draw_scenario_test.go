@@ -106,9 +106,10 @@ func drawFragmentSettings(seed uint64) (fragmentCount, resultBits int) {
 	return choose(random, 1, 1, 1, 2, 3, 8), choose(random, 2, 4)
 }
 
-// setFragments keeps the size of the whole model, which a node with an empty disk must download.
+// setFragments keeps the size of the whole model, which a node with an empty disk must download. A loaded scenario
+// stays unsplit, because its links would no longer limit a round of one fragment.
 func (d *drawnScenario) setFragments(fragmentCount, resultBits int) {
-	if fragmentCount > 1 {
+	if fragmentCount > 1 && !d.isLoaded {
 		d.editNetwork("genesis = {", fmt.Sprintf("genesis = {fragment_count = %d, result_bits = %d, ", fragmentCount, resultBits))
 	}
 }
