@@ -202,8 +202,9 @@ async def move_outage(network: Network, generator: Random) -> None:
 
 
 async def outlast_retention(network: Network, generator: Random) -> None:
-    """An outage of 9 periods or more, after which the nodes need a checkpoint."""
-    nodes, seconds = choose_minority(network, generator), generator.uniform(9, 20) * network.period
+    """An outage of 9 cycles or more, after which the nodes need a checkpoint."""
+    nodes = choose_minority(network, generator)
+    seconds = generator.uniform(9, 20) * network.period * network.fragment_count
     await generator.choice(OUTAGES)(network, nodes, seconds)
     if generator.random() < 0.5:
         await asyncio.sleep(generator.uniform(0.1, 1.5))
