@@ -197,7 +197,15 @@ func (m *Machine) advance() {
 	m.advanceDownloads()
 }
 
-func (m *Machine) markDirty(now time.Duration) { m.now, m.isDirty = now, true }
+// markDirty starts an input. If a timer is overdue by CallTimeout, the process was paused, and the replies that have waited
+// for it are no latency samples (journal/bugs/bug-pause-raises-blob-timeout.md).
+func (m *Machine) markDirty(now time.Duration) {
+	if m.nextTick.IsDue(now - m.timing.CallTimeout) {
+		m.downloader.flow.ResetLatency(now)
+		m.downloader.retrievalFlow.ResetLatency(now)
+	}
+	m.now, m.isDirty = now, true
+}
 
 // checkOrArmTimer reports whether the time at has come, and otherwise requests a Tick for it.
 func (m *Machine) checkOrArmTimer(at time.Duration) bool {

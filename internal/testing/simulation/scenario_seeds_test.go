@@ -197,6 +197,17 @@ func TestDrawnFaultsAndAdversariesAct(t *testing.T) {
 	}
 }
 
+// A light node is paused for 77 s during the download of an aggregate, and then asks a censor for the manifest.
+// See journal/bugs/bug-pause-raises-blob-timeout.md.
+func TestPauseDuringADownloadDoesNotRaiseTheRequestTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 45 labs at true size")
+	}
+	if _, err := drawScenario(700332, 0).check(t.Context(), nil); err != nil {
+		t.Error(err)
+	}
+}
+
 // See journal/bugs/bug-simulated-trainer-restarts.md.
 func TestSimulatedTrainerOutlivesARestartOfItsNode(t *testing.T) {
 	for _, seed := range []uint64{5294, 20498} {
