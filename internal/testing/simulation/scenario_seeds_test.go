@@ -208,6 +208,13 @@ func TestPauseDuringADownloadDoesNotRaiseTheRequestTimeout(t *testing.T) {
 	}
 }
 
+// A node with mutate_messages changes the participant of its own header, and audits that header.
+func TestSimulatedAuditAcceptsAHeaderWithoutAPayload(t *testing.T) {
+	if _, err := drawScenario(710090, 0).check(t.Context(), nil); err != nil {
+		t.Error(err)
+	}
+}
+
 // See journal/bugs/bug-simulated-trainer-restarts.md.
 func TestSimulatedTrainerOutlivesARestartOfItsNode(t *testing.T) {
 	for _, seed := range []uint64{5294, 20498} {
