@@ -1,6 +1,6 @@
 # Floods on saturated cores cost updates and time
 
-Status: open for the time of a round under `fork_bomb` and a first `event_flood`; fixed for `repeat_messages`
+Status: open for the time of a round under `fork_bomb`, `frame` and `event_flood`
 
 - **Found by:** the runs of [every adversary](../every-adversary.md#150-real-processes) on 150 real processes.
 - **How it shows:** 150 real full nodes ran on 8 cores of a shared machine, with `--scale 64` and the [rules for saturated CPUs](bug-saturated-cpus-empty-a-round.md).
@@ -24,7 +24,7 @@ Status: open for the time of a round under `fork_bomb` and a first `event_flood`
   half of it in the walk, which visits a completed ancestor only once per pass. 130 full nodes had no decision after 88 s, when the run was stopped. Two changes were tried together: an interval between scans that
   grows with the lag, and a stall that counts less again above a lag of 30 ms, so that `buildStallLimit` grows later. The median cut came after 41 instead of 53 s, but the decision only after 93 s, with 16,728 events.
   Neither was kept. The vote took 51 s of that, so the next step is to find out whether honest cuts descend from the bombs.
-- **Test:** `TestFloodOnSaturatedCoresBreaksNoPromise`, expected to fail. It runs on request, under `taskset` with 4 cores.
+- **Test:** `TestFloodOnSaturatedCoresBreaksNoPromise`. It runs on request, under `taskset` with 4 cores.
 
 ## Partial fix
 
@@ -70,7 +70,17 @@ at least 1.5 s before it. A saturated node now [postpones its deadline](bug-head
 Most flooders were never suspended, because [each node's free budget](../flooders.md#flooders-that-stayed-below-the-budget) was too large. With 37 of 112 nodes running `repeat_messages` on 6 cores, two rounds now took 16 and 17 s
 and lost no update, against 14 to 15 s without a flood. An [event flood](../flooders.md#event-floods) now leads to a suspension too.
 
-`fork_bomb` and `frame` were not measured again, and `TestFloodOnSaturatedCoresBreaksNoPromise` was not run: the host withheld over half of the CPU time. On what remained, about 2 cores for 112 nodes,
-`event_flood` without the suspension and `fork_bomb` each still had a round in which one honest lab did not publish in time.
+These are the sync times of the final code with 150 real nodes on 8 cores of a quiet machine, of which 49 attack, as in the first table. Four such networks ran side by side. The first run of each row but `frame` waited longest for the host.
 
-The further tests are `TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines`, `TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind` and `TestOffendersAreSuspendedInLaterRounds`.
+| Adversary | Round 1, s | Round 2, s | Honest updates lost |
+|---|---|---|---|
+| None | 20.5, 17.8 | 13.9, 17.0 | 1 of 600 |
+| `repeat_messages` | 37.6, 29.9, 29.3 | 20.6, 16.6, 16.3 | 0 of 606 |
+| `event_flood` | 47.9, 31.9 | 37.3, 30.6 | 0 of 404 |
+| `frame` | 47.5, 49.2 | 44.4, 42.0 | 0 of 404 |
+| `fork_bomb` | 73.6, 39.3 | 37.0, 32.7 | 0 of 404 |
+
+**Open.** No flood lost an update, but only `repeat_messages` comes near the targets of 30 s, and of a fifth above no flood in later rounds. One round under `fork_bomb` broke promise 4, which no test reproduces reliably.
+The other three were not profiled on this machine. Most of their attackers' updates are still accepted in round 2, so they are not cut off. With about 50 nodes per core, one honest lab still did not publish in time.
+
+`TestFloodOnSaturatedCoresBreaksNoPromise` now passes. The further tests are `TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines`, `TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind` and `TestOffendersAreSuspendedInLaterRounds`.

@@ -1,6 +1,6 @@
 # On saturated hosts, updates that are published just before the deadline are missing
 
-Status: fixed
+Status: open for one rare loss that was not traced; the tests pass
 
 **Found by** a model-run test of [150 real processes](../every-adversary.md#150-real-processes).
 
@@ -40,5 +40,8 @@ The history checker still measures the 60 s and the timely updates from the time
 **Limit.** The deadline events of f+1 nodes end the wait, so it does not help a lab whose host alone is saturated. That lab doubles its lead. On real processes, the deadlines moved by 2 to 5 s in the median;
 with about 50 nodes per core, one of 75 labs still missed one.
 
+**Open.** In [22 rounds of 150 real nodes](bug-floods-on-saturated-cores.md#lost-updates-and-flooders-below-the-budget), 1 of 2,418 honest updates was `missing`, in a first round without a flood. Those labs publish as late as 1.5 s before
+the deadline, whatever the advice. That loss was not traced. The node may not have measured a lag yet.
+
 **Tests.** `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and failed before. `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadUpToHalfAPeriod` cover the earlier changes.
-`TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` has 42 real nodes per core, and runs on request.
+`TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` has 42 real nodes per core, runs on request, and passes.

@@ -31,15 +31,13 @@ func TestFloodOnSaturatedCoresBreaksNoPromise(t *testing.T) {
 	if runtime.NumCPU() != 4 {
 		t.Skip("the result depends on the cores; run this test under taskset with 4 of them")
 	}
-	knownbug.ExpectFailure(t, "violation of promise 4|timely honest updates were accepted, expected", func(t *testing.T) {
-		directory := t.TempDir()
-		scenarioPath := filepath.Join(directory, "scenario.toml")
-		mustSucceed(t, os.WriteFile(scenarioPath, []byte(saturatedScenario), 0o600))
-		command := exec.Command(binaryPath, "localnet", "--scenario", scenarioPath, "--scale", "64", "--directory", filepath.Join(directory, "run"))
-		command.Env = append(os.Environ(), "GOMAXPROCS=1")
-		output, err := command.CombinedOutput()
-		if err != nil {
-			t.Errorf("localnet: %v\n%s", err, output)
-		}
-	})
+	directory := t.TempDir()
+	scenarioPath := filepath.Join(directory, "scenario.toml")
+	mustSucceed(t, os.WriteFile(scenarioPath, []byte(saturatedScenario), 0o600))
+	command := exec.Command(binaryPath, "localnet", "--scenario", scenarioPath, "--scale", "64", "--directory", filepath.Join(directory, "run"))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Errorf("localnet: %v\n%s", err, output)
+	}
 }
