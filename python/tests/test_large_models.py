@@ -3,6 +3,8 @@
 import errno
 import io
 import math
+import multiprocessing
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -17,8 +19,11 @@ from support import STEP_COUNT, StartNetwork, Trainer, create_model, flatten_wei
 from synthetic_node import SyntheticClient, read_memory_bytes, reset_peak_memory, run_overlapped_round
 from torch import distributed, nn
 from torch.distributed import fsdp
+from torch.utils.data import DataLoader
 
 import jinhollow
+from jinhollow.copies import HostFile
+from jinhollow.tensors import get_scratch
 
 
 class TruncatingClient(jinhollow.Client):
@@ -100,6 +105,42 @@ def test_full_temporary_directory_is_reported_at_start(
             raise OSError(errno.ENOSPC, "no space left")
 
     client = start_network(create_model())[0].create_client()
-    monkeypatch.setattr("tempfile.TemporaryFile", FullFile)
+    monkeypatch.setattr("tempfile.TemporaryFile", lambda **_: FullFile())
     with pytest.raises(RuntimeError, match="no space left; set TMPDIR"):
         Trainer(client, 0)
+
+
+def test_unusable_temporary_directory_is_not_replaced(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    with pytest.raises(RuntimeError, match=f"weights in {tmp_path / 'missing'}: .* set TMPDIR"):
+        HostFile()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")
+def test_forked_workers_neither_keep_nor_change_copies(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def measure_disk_bytes(*_: object) -> int:
+        paths = [path for path in Path("/proc/self/fd").iterdir() if str(tmp_path) in os.path.realpath(path)]
+        return sum(path.stat().st_size for path in paths)
+
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    files = [HostFile()]
+    os.write(files[0]._file.fileno(), bytes(1000))
+    options = {"num_workers": 1, "multiprocessing_context": "fork"}
+    list(DataLoader([0], worker_init_fn=lambda _: files.clear(), **options))
+    assert measure_disk_bytes() == 1000
+    loader = DataLoader([0], collate_fn=measure_disk_bytes, persistent_workers=True, **options)
+    list(loader)
+    files.clear()
+    assert list(loader) == [0]
+
+
+def test_forked_rank_has_its_own_scratch_memory() -> None:
+    values = get_scratch("piece", 4, torch.float32).zero_()
+    process = multiprocessing.get_context("fork").Process(
+        target=lambda: get_scratch("piece", 4, torch.float32).fill_(1)
+    )
+    process.start()
+    process.join()
+    assert process.exitcode == 0 and not values.any()

@@ -1,5 +1,7 @@
 """A rank's copies of the pieces that it owns of one fragment: in host memory, or in a temporary file."""
 
+import io
+import os
 import tempfile
 import threading
 import weakref
@@ -17,14 +19,25 @@ class StorageError(RuntimeError):
     """An OSError of a temporary file, which would count as a connection error and be retried without end."""
 
 
+def _get_directory() -> str | None:
+    """The tempfile module would silently replace a TMPDIR that is missing, full or read-only, perhaps with a tmpfs."""
+    return os.environ.get("TMPDIR") or tempfile.tempdir
+
+
+def _delete_file(file: io.RawIOBase, owner_pid: int) -> None:
+    with file:
+        if os.getpid() == owner_pid:  # A forked DataLoader worker has the descriptor, which would keep the blocks.
+            file.truncate(0)
+
+
 @contextmanager
 def _convert_errors() -> Iterator[None]:
     try:
         yield
     except OSError as error:
         raise StorageError(
-            f"cannot keep a copy of the weights in {tempfile.gettempdir()}: {error}; "
-            "set TMPDIR to a directory with room for three copies of this host's shards"
+            f"cannot keep a copy of the weights in {_get_directory() or 'a temporary file'}: {error}; "
+            "set TMPDIR to a writable directory with room for three copies of this host's shards"
         ) from error
 
 
@@ -58,8 +71,8 @@ class HostFile:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         with _convert_errors():
-            self._file = tempfile.TemporaryFile()  # noqa: SIM115 - It lives as long as this object.
-        weakref.finalize(self, self._file.raw.close).atexit = False
+            self._file = tempfile.TemporaryFile(dir=_get_directory())  # noqa: SIM115 - The finalizer closes it.
+        weakref.finalize(self, _delete_file, self._file.raw, os.getpid()).atexit = False
 
     def write_piece(self, piece: Piece, values: torch.Tensor) -> None:
         if (values.device, values.dtype) != (HOST, piece.dtype):

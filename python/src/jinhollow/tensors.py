@@ -1,6 +1,7 @@
 """Finds and inspects the tensors of a module, which may be wrapped or sharded."""
 
 import mmap
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
@@ -15,6 +16,8 @@ from jinhollow.indexes import compute_strides
 Tensors = dict[str, torch.Tensor]
 HOST = torch.device("cpu")
 _scratch = threading.local()
+# A forked process shares the pages of allocate_bytes, so forked ranks would overwrite each other's values.
+os.register_at_fork(after_in_child=lambda: vars(_scratch).clear())
 
 # The attributes under which torch.compile and checkpoint_wrapper keep the original module.
 _WRAPPED_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
