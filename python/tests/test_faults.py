@@ -102,7 +102,9 @@ def test_restarted_trainer_does_not_publish_again(start_network: StartNetwork) -
     assert run_with_fault(nodes, train_restarted) == ["accept"] * 3
 
 
-@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize(
+    ("stop_signal", "fragment_count"), [(signal.SIGKILL, 1), (signal.SIGKILL, 3), (signal.SIGTERM, 1)]
+)
 def test_trainer_continues_after_node_restart(start_network: StartNetwork, stop_signal: int) -> None:
     nodes = start_network(create_model())
     with ExitStack() as stack:

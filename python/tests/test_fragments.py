@@ -8,15 +8,18 @@ from typing import Any
 import pytest
 import safetensors.torch
 import torch
+from localnet import Node
+from ranks import start_ranks
 from regression import INITIAL, Job
 from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs, wait_for_download
 from test_end_states import approve_change, holds_model, start_round, wait_until_agreed
 from test_invariant import OffloadedAdam
-from torch import nn
+from torch import distributed, nn
+from torch.distributed import fsdp
 
 import jinhollow
 from jinhollow.client import Body
-from jinhollow.tensors import Tensors
+from jinhollow.tensors import Tensors, is_sharded
 
 FRAGMENT_COUNT, STEP_COUNT = 3, 10
 pytestmark = pytest.mark.parametrize("fragment_count", [FRAGMENT_COUNT])
@@ -25,7 +28,9 @@ pytestmark = pytest.mark.parametrize("fragment_count", [FRAGMENT_COUNT])
 def select_rows(client: jinhollow.Client, round_number: int, weights: Tensors) -> Tensors:
     """Return views of the rows that a round carries."""
     entries = client.get_network()["fragments"][round_number % FRAGMENT_COUNT]
-    return {one["name"]: weights[one["name"]][one["first_row"] :][: one["row_count"]] for one in entries}
+    return {
+        one["name"]: torch.atleast_1d(weights[one["name"]])[one["first_row"] :][: one["row_count"]] for one in entries
+    }
 
 
 def record_weights(job: Job) -> list[Tensors]:
@@ -161,3 +166,89 @@ def test_master_weights_of_other_fragments_keep_their_precision(start_network: S
         for number in range(3)
     ]
     assert is_rounded == [False, True, False]
+
+
+class MixedModel(nn.Module):
+    """Has tied, frozen and averaged tensors that are split by rows, and scalars."""
+
+    def __init__(self, *, has_scalar: bool) -> None:
+        super().__init__()
+        self.embedding, self.frozen = nn.Embedding(11, 31), nn.Linear(31, 31).requires_grad_(False)
+        self.norm, self.output = nn.BatchNorm1d(31), nn.Linear(31, 11)
+        self.output.weight, self.scale = self.embedding.weight, nn.Parameter(torch.ones([] if has_scalar else [1]))
+        self.register_buffer("mean_loss", torch.zeros(()))
+
+    def forward(self, tokens: torch.Tensor) -> torch.Tensor:
+        logits = self.scale * self.output(self.norm(self.frozen(self.embedding(tokens))))
+        loss = nn.functional.cross_entropy(logits, (tokens + 1) % 11)
+        self.mean_loss.lerp_(loss.detach(), 0.1)
+        return loss
+
+
+def compare_with_naive_trainer(node: Node, layout: str, seed: int, has_scalar: bool) -> None:
+    """Check the weights after each step against Streaming DiLoCo on whole tensors. Rank 0's buffers count."""
+    client, dtype = node.create_client(), torch.bfloat16 if seed % 2 else torch.float32
+    model = module = MixedModel(has_scalar=has_scalar).to(dtype)
+    if layout != "single":
+        distributed.init_process_group("gloo")
+        mesh = distributed.init_device_mesh("cpu", (2,))
+        model = (
+            fsdp.fully_shard(module, mesh=mesh) if layout == "fsdp2" else nn.parallel.DistributedDataParallel(module)
+        )
+    rank, optimizer = distributed.get_rank() if layout != "single" else 0, torch.optim.Adam(model.parameters(), 0.01)
+    names, averaged = list(client.get_weights(0)), dict(module.named_buffers())
+    compared_names, history, evaluated = [name for name in names if not rank or name not in averaged], [], {}
+
+    def read_weights() -> Tensors:
+        state = module.state_dict()
+        return {name: state[name].full_tensor() if is_sharded(state[name]) else state[name].clone() for name in names}
+
+    def assert_weights(actual: Tensors, expected: Tensors, selected_names: list[str]) -> None:
+        pair = ({name: weights[name].to(dtype) for name in selected_names} for weights in (actual, expected))
+        torch.testing.assert_close(*pair, rtol=0, atol=0)
+
+    def evaluate(_: nn.Module, round_number: int) -> None:
+        evaluated[round_number] = read_weights()
+        model(torch.arange(11))
+
+    optimizer.register_step_post_hook(lambda *_: history.append(read_weights()))
+    options = {"steps_per_round": STEP_COUNT, "overlap": seed < 2, "evaluate": evaluate}
+    with jinhollow.Lab(model, optimizer, client=client, **options) as lab:
+        while (number := lab.round) <= 2 * FRAGMENT_COUNT:
+            optimizer.zero_grad()
+            model(torch.randint(11, [16])).backward()
+            optimizer.step()
+            expected = copy.deepcopy(history[-1])
+            if lab.round > number:
+                certified = client.get_weights(number)
+                assert_weights(evaluated[number], certified, names)
+                bases, snapshots = (
+                    select_rows(client, number, one) for one in (certified, history[number * STEP_COUNT - 1])
+                )
+                for name, rows in select_rows(client, number, expected).items():
+                    base = bases[name] if name in averaged else bases[name].to(dtype)
+                    rebased = rows.to(base.dtype) - snapshots[name] + base
+                    if name in averaged and len(history) > number * STEP_COUNT:
+                        rebased = rebased.clamp(rows.minimum(base), rows.maximum(base))
+                    rows.copy_(rebased)
+            assert_weights(read_weights(), expected, compared_names)
+    assert lab.has_certified_weights and module.output.weight is module.embedding.weight
+    assert_weights(read_weights(), final := client.get_weights(2 * FRAGMENT_COUNT), names)
+    assert rank or [result.accepted and result.model_moved for result in lab.results] == [True] * 2 * FRAGMENT_COUNT
+    for name, initial in client.get_weights(0).items():
+        assert bool((final[name] == initial).all() if "frozen" in name else (final[name] != initial).any()), name
+
+
+@pytest.mark.parametrize(("layout", "seed"), [("ddp", 1), ("fsdp2", 0), ("fsdp2", 1)])
+def test_every_kind_of_tensor_follows_naive_trainer(
+    start_network: StartNetwork, tmp_path: Path, layout: str, seed: int
+) -> None:
+    has_scalar = layout != "fsdp2"  # fully_shard refuses a scalar parameter.
+    nodes = start_network(MixedModel(has_scalar=has_scalar))
+    with start_ranks(
+        nodes[0], tmp_path, 2, compare_with_naive_trainer, nodes[0], layout, seed, has_scalar
+    ) as wait_for_ranks:
+        run_labs(
+            nodes[1:], lambda _, index: compare_with_naive_trainer(nodes[index + 1], "single", index + 1, has_scalar)
+        )
+        wait_for_ranks()
