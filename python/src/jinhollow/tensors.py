@@ -16,8 +16,8 @@ from jinhollow.indexes import compute_strides
 Tensors = dict[str, torch.Tensor]
 HOST = torch.device("cpu")
 _scratch = threading.local()
-# A forked process shares the pages of allocate_bytes, so forked ranks would overwrite each other's values.
-os.register_at_fork(after_in_child=lambda: vars(_scratch).clear())
+if os.name == "posix":  # A fork shares the pages of allocate_bytes, so ranks would overwrite each other's values.
+    os.register_at_fork(after_in_child=lambda: vars(_scratch).clear())
 
 # The attributes under which torch.compile and checkpoint_wrapper keep the original module.
 _WRAPPED_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
