@@ -153,9 +153,11 @@ def test_fault_loads_each_fragment_that_it_affects(
     torch.testing.assert_close(job.model.state_dict(), expected, rtol=0, atol=0)
 
 
-def test_master_weights_of_other_fragments_keep_their_precision(start_network: StartNetwork) -> None:
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_master_weights_of_other_fragments_keep_their_precision(start_network: StartNetwork, is_declared: bool) -> None:
     nodes, job = start_network(INITIAL), Job(optimizer_class=OffloadedAdam)
-    lab = job.open_lab(client := nodes[3].create_client(), steps_per_round=STEP_COUNT, evaluate=lambda *_: None)
+    options = {"evaluate": lambda *_: None, "master_weights": job.optimizer.masters.get if is_declared else None}
+    lab = job.open_lab(client := nodes[3].create_client(), steps_per_round=STEP_COUNT, **options)
     start_round(nodes[:3], 1)
     job.run_steps(STEP_COUNT)
     lab.abort()

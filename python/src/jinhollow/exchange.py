@@ -245,13 +245,16 @@ class WeightExchange:
         indexes = [index for index, source in enumerate(load.sources) if source != Source.BASE]
         saved: list[Copy] = list(self._bases)
 
-        def save_fragments(shards: Tensors) -> None:
+        def save_fragments(shards: Tensors) -> Callable[[], None]:
             for index in indexes:
                 saved[index] = self._snapshot if index == indexes[0] else HostFile()
                 self._save_fragment(index, shards, saved[index])
+            pieces = (piece for index in indexes for piece in self.fragments[index].pieces)
+            return self._masters.save_pieces(piece for piece in pieces if self._control.rank in piece.ranks)
 
-        self._control.call_deferred(save_fragments, self._get_shards())
+        restore_masters = self._control.call_deferred(save_fragments, self._get_shards())
         self._control.raise_deferred_error()
+        assert restore_masters
         restores = [
             _Write(piece, saved[index]) for index, fragment in enumerate(self.fragments) for piece in fragment.pieces
         ]
@@ -268,6 +271,7 @@ class WeightExchange:
                 yield
         finally:
             self._run_job(self._job)
+            self._control.call_deferred(restore_masters)
 
     def _get_shared_tensors(self) -> Tensors:
         return self.tensors.get_tensors(self.tensors.shared)

@@ -1,11 +1,13 @@
 """Copies loaded weights to the master weights from which an optimizer steps."""
 
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from typing import Any
 
 import torch
 from torch.optim import ASGD, Optimizer
 
+from jinhollow.copies import HostFile
 from jinhollow.errors import UnsupportedError
 from jinhollow.fragments import Piece
 from jinhollow.tensors import Tensors, get_local_shard, is_finite, is_plain
@@ -103,6 +105,28 @@ class MasterWeights:
                 for master in [self._lookup(parameter) if self._lookup else self._offloaded.get(piece.key), *masters]:
                     if master is not None:
                         piece.write_shard(get_local_shard(master), piece.read_shard(get_local_shard(parameter)))
+
+    @torch.no_grad()
+    def save_pieces(self, pieces: Iterable[Piece]) -> Callable[[], None]:
+        """Return a function that restores the master weights of `pieces` after a temporary copy_pieces."""
+        file, saved, offset = HostFile(), list[tuple[Piece, torch.Tensor]](), 0
+        for piece in pieces:
+            parameter = self._parameters.get(piece.key)
+            if self._lookup and parameter is not None and (master := self._lookup(parameter)) is not None:
+                stored, shard = (
+                    replace(piece, spec=piece.spec._replace(dtype=master.dtype), offset=offset),
+                    get_local_shard(master),
+                )
+                file.write_piece(stored, stored.read_shard(shard.detach()))
+                saved.append((stored, shard))
+                offset = stored.byte_range.stop
+
+        @torch.no_grad()
+        def restore_pieces() -> None:
+            for piece, shard in saved:
+                piece.write_shard(shard, file.read_piece(piece, shard.device))
+
+        return restore_pieces
 
 
 def _is_copy(master: torch.Tensor, parameter: torch.Tensor) -> bool:
