@@ -43,7 +43,7 @@ def train_with_overlap(mode: str) -> tuple[torch.Tensor, int, list[int]]:
     return torch.stack([*history, flatten_weights(trainer.model)]), trainer.lab.round, trainer.list_accepted_rounds()
 
 
-@pytest.mark.parametrize("fragment_count", [3])
+@pytest.mark.parametrize("fragment_count", [1, 3])
 def test_job_publishes_once_and_ranks_stay_identical(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
     nodes = start_network(create_model())
     with start_ranks(nodes[0], tmp_path, 2, train_with_overlap, mode) as wait_for_ranks:
