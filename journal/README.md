@@ -41,6 +41,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [fork-floods](fork-floods.md) | Fork floods |
 | [fragment-formats](fragment-formats.md) | How a model is cut, hashed and founded in fragments |
 | [fragment-storage](fragment-storage.md) | Storing the model in fragments |
+| [fragment-training](fragment-training.md) | The loss under fragments, and their outer step |
 | [fragments](fragments.md) | Rounds in fragments |
 | [giving-up](giving-up.md) | When a node stops waiting for an update |
 | [grace-steps](grace-steps.md) | A grace period that needs a quorum |
@@ -76,6 +77,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [sessions](sessions.md) | Sessions: one signer per key and round |
 | [simulator](simulator.md) | The simulator |
 | [simulator-shards](simulator-shards.md) | Shards in the simulator |
+| [slow-fsyncs](slow-fsyncs.md) | The floor for fsyncs depends on the period |
 | [source-selection](source-selection.md) | Choosing sources by delivered rate |
 | [status-page](status-page.md) | The status page |
 | [stopped-leaders](stopped-leaders.md) | Stopped leaders |

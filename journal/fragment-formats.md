@@ -39,6 +39,9 @@ Unequal scales and more labs dither that. `result_bits = 4` avoids it.
 
 ## What `genesis create` chooses
 
+It streams the model. On sparse files of zeros with the shapes of a mixture of experts, 30.5B parameters in 18,626 tensors took 171 MB of memory and 12 CPU-minutes, on a busy host.
+A profile at 1.1B has a third of that in SHA-256, which runs on all cores, and most of the rest in the serial conversion of the values.
+
 The links fix the time of a cycle, however it is cut, unless the period is at its floor of 2 minutes. More fragments then only halve the outer steps of each. So the command takes the fewest that fit:
 at most 1.25B parameters each, which is about 12 GB of memory, and a period of at most 4 minutes. Below 134M parameters it lengthens the period instead.
 Requiring 2 minutes would give 8B twice the fragments and a cycle of 32 minutes instead of 24.

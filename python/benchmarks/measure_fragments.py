@@ -127,7 +127,7 @@ def main() -> None:
         "round-count": 512,
         "step-count": 8,
         "batch-size": 4,
-        "inner-rate": 0.001,
+        "inner-rate": 0.0003,
         "seed": 1,
         "device": "cpu",
     }
