@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
-// An update's anomaly is the evidence, in the signatures of certified aggregates, that it is no result of training. Every lab
+// An update's anomaly is the evidence, in the signatures and sketches of certified aggregates, that it is no result of training. Every lab
 // computes the same value, so false scores cannot move it. It is at least -1, and a sum of 2 over the rounds stops a lab's
 // credit. journal/reputation.md has the measurements behind each constant.
 const (
@@ -49,6 +49,8 @@ type change struct {
 	signal float64
 	// peerDistance is the distance of the update to the nearest peer's.
 	peerDistance float64
+	// currentAgreement is agreement without the previous updates. hiddenOpposition is how far the sketches fall short of it, or 0.
+	currentAgreement, hiddenOpposition float64
 }
 
 // comparison holds the changes of one round, and the values that the typical lab has.
@@ -62,13 +64,14 @@ type comparison struct {
 	typical  change
 }
 
-// ComputeAnomalyScores returns the codec.Trailer.Scores of a lab that measures nothing itself. rounds is as the signatures of NewScorer.
-func ComputeAnomalyScores(rounds []Signatures) []byte {
+// ComputeAnomalyScores returns the codec.Trailer.Scores of a lab that measures nothing itself. rounds is as the signatures of NewScorer,
+// and sketches are those of rounds[0].
+func ComputeAnomalyScores(sketches Sketches, rounds []Signatures) []byte {
 	if len(rounds) == 0 {
 		return nil
 	}
 	scores, c := make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), compareSignatures(rounds)
-	c.putAnomalies(scores)
+	c.putAnomalies(scores, sketches)
 	return scores
 }
 
@@ -180,6 +183,7 @@ func (c *comparison) compareWithPeers(lab *change, peers []peer) {
 	}
 	findMedian := func(values []float64) float64 { return weighted.Sort(values, drawCounts).Select(drawCount / 2) }
 	agreement := findMedian(agreements)
+	lab.currentAgreement = agreement
 	for index, value := range agreements {
 		agreements[index] = math.Abs(value - agreement)
 	}
@@ -195,7 +199,8 @@ func (c *comparison) getChangeRatio(lab *change) float64 {
 	return lab.distance / max(c.typical.distance, 1/c.bitCount)
 }
 
-func (c *comparison) putAnomalies(scores []byte) {
+func (c *comparison) putAnomalies(scores []byte, sketches Sketches) {
+	c.compareSketches(sketches)
 	putAnomaly := func(lab *change, anomaly float64) {
 		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
 	}
@@ -212,20 +217,24 @@ func (c *comparison) putAnomalies(scores []byte) {
 				noise = min(noise, 2*previous.measureNoise(previous.changes[index]))
 			}
 		}
-		putAnomaly(lab, max(c.measureOpposition(lab), noise, c.measureReplay(lab), c.measureCopy(index)))
+		putAnomaly(lab, max(c.measureOpposition(lab), c.measureHiddenOpposition(lab), noise, c.measureReplay(lab), c.measureCopy(index)))
 	}
 }
 
 // getPeerShare is below 1 where so few labs are compared that a statistic over them is much noisier.
 func (c *comparison) getPeerShare() float64 { return min(float64(len(c.changes)-1)/9, 1) }
 
+// getOppositionUnit returns the magnitude of the typical agreement, or what chance gives if that is more. The noise of a tiny model
+// has a low rank, so its labs oppose each other strongly by chance.
+func (c *comparison) getOppositionUnit() float64 {
+	return max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.5*c.typical.spread)/math.Sqrt(c.getPeerShare()))
+}
+
 // measureOpposition finds an update that opposes most others, but not as other data does: it is not steady, or it responds
 // to the model's steps in the opposite way. That is a flipped update, or the negation of earlier ones.
 func (c *comparison) measureOpposition(lab *change) float64 {
 	const recovery = 0.4
-	// The noise of a tiny model has a low rank, so its labs oppose each other strongly by chance.
-	unit := max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.5*c.typical.spread)/math.Sqrt(c.getPeerShare()))
-	opposition := (min(c.typical.agreement, 0) - lab.agreement) / unit
+	opposition := (min(c.typical.agreement, 0) - lab.agreement) / c.getOppositionUnit()
 	inversion := -lab.response / max(c.typical.response, 2*c.getNoise())
 	// A lab that takes more steps than most is less steady too. Late in training it opposes the others a little, as they correct its steps.
 	unsteadiness := clamp(3*(c.getChangeRatio(lab)-0.65), -1, clamp(3*(opposition-0.37), 0.45, 1))

@@ -129,7 +129,7 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[kind][index] / typical))
 		}
 	}
-	signs.putAnomalies(scores)
+	signs.putAnomalies(scores, s.current.Sketches)
 	return scores, nil
 }
 

@@ -19,6 +19,8 @@ type scoredNetwork struct {
 	results   [][]byte
 	// signatures holds those of all rounds, newest first.
 	signatures []Signatures
+	// sketches are those of the last round.
+	sketches Sketches
 }
 
 func newScoredNetwork(labCount, parameterCount, stripeCount int) *scoredNetwork {
@@ -38,7 +40,8 @@ func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []
 	aggregate := bytes.NewReader(slices.Concat(n.results...))
 	n.standings = must(n.rules.ReadStandings(aggregate)).Value
 	n.signatures = slices.Insert(n.signatures, 0, must(n.rules.ReadSignatures(aggregate)))
-	return ScoredRound{must(n.rules.ReadSketches(aggregate)), updates[0]}
+	n.sketches = must(n.rules.ReadSketches(aggregate))
+	return ScoredRound{n.sketches, updates[0]}
 }
 
 // ratios holds one lab's scores by kind, as multiples of the typical magnitude.

@@ -19,6 +19,8 @@ type Sketches struct {
 	// encoded holds each member's sketch, as result blocks. divisors has an entry for each of those blocks.
 	encoded  [][]byte
 	divisors []float64
+	// stripeBlockCounts holds the number of those blocks in each stripe.
+	stripeBlockCounts []int
 }
 
 type probedBlock struct {
@@ -67,6 +69,7 @@ func (s *Sketches) addBlocks(stripe int, sample sample) {
 			}
 		}
 	}
+	s.stripeBlockCounts = append(s.stripeBlockCounts, sample.sketchBlockCount)
 	s.divisors = append(s.divisors, slices.Repeat([]float64{float64(sample.getDivisor())}, sample.sketchBlockCount)...)
 }
 

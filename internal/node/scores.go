@@ -74,7 +74,8 @@ func (n *Node) addMissingScores(round uint64, pieces [][]byte) bool {
 	if round <= 2*cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
 		return false
 	}
-	scores := model.ComputeAnomalyScores(n.readSignatures(round - cycle))
+	sketches, _ := n.models.ReadSketches(round - cycle) // An unreadable round has empty ones.
+	scores := model.ComputeAnomalyScores(sketches, n.readSignatures(round-cycle))
 	for _, piece := range pieces {
 		copy(layout.ReadTrailer(piece).Scores, scores)
 	}

@@ -50,7 +50,7 @@ func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 		}
 	}
 	if r.options.Scoring == ScoringAnomalies {
-		return model.ComputeAnomalyScores(signatures), nil
+		return model.ComputeAnomalyScores(rounds[0].Sketches, signatures), nil
 	}
 	scorer := model.NewScorer(rounds[0], rounds[1], signatures)
 	var probe model.Probe
