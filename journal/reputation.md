@@ -115,7 +115,7 @@ A stripe of 600 updates takes 330 to 355 ms with the signatures, and 314 to 334 
 
 ### Before and after
 
-The built-in model, 10 labs, uneven data and 24 rounds. Cells are early / late. **The new design pays more, and label flips and poison in one stripe now cost over 0.1 nats.**
+The built-in model, 10 labs, uneven data and 24 rounds. Cells are early / late. **The new design pays more, and label flips now cost over 0.1 nats.** So did poison in one stripe, until [the sketches were compared](#hidden-opposition).
 The seed 906 chose nothing. The rows of seed 901 precede the rule on drift and the last adjustments, for which that seed was used.
 
 | Attack | Seed | Loss before | Paid before, % | Loss after | Paid after, % |
@@ -144,9 +144,36 @@ The seed 906 chose nothing. The rows of seed 901 precede the rule on drift and t
 
 Other runs before those adjustments: the GPT has a width of 32, 20 cycles of 8 steps and the seed 902. The forged signatures ran on 80,000 parameters, and they, the unequal labs, one lab of 100 and 600 full nodes on the seed 901.
 
+## Hidden opposition
+
+A signature is a public sample and a mean over the stripes, so a lab could poison the other values, or one stripe. The sketches have an unforeseeable sample in each stripe.
+The anomaly now also counts the opposition that they show and the signature does not. It is the scorers' arithmetic: no format changes, nor does the aggregate.
+The anomalies of 600 labs take 206 ms instead of 72 (`BenchmarkComputeAnomalyScores`, one run on a loaded host).
+
+| Option | Result |
+|---|---|
+| A stripe weights its pieces by their agreement | Not built. An honest minority opposes as much as flips do, and lost 0.3 nats or more under such a rule |
+| A second signature on an unforeseeable sample | Not built. It would weight the tensors as the first does and need no allowances, but changes the format |
+| Cosines of the sketches with each block's magnitude | `block_poison:factor=2` cost 0.038 instead of 0.146, but `factor=1` still cost 0.094. One tensor with large values would decide every cosine |
+| Cosines of their signs alone | A synthetic minority that differs in a tensor with large values was paid in 3 of 34 rounds |
+| **The same, less the agreement that the typical lab has in the sketches only** | Chosen. That minority is always paid. A forged signature is found later: `inner_product:noise=1:steady=1` on 40,000 parameters costs 0.088 after 12 rounds |
+
+The built-in model, 3 of 10 labs, 24 rounds and 4 stripes. Cells give the loss and the paid share, with the seed 1201 before and 1301 after; the latter chose nothing.
+
+| Attack | Before | After |
+|---|---|---|
+| `stripe_poison` | +0.133; 100% | +0.011; 25% |
+| The same with 4 fragments at 1 bit | +0.170; 100% | -0.004; 26% |
+| `sign_flip:steady=1`, 80,000 parameters | +0.155; 100% | +0.035; 17% |
+| `inner_product:noise=1:steady=1`, the same | +0.177; 100% | +0.003; 0% |
+| `sign_flip:steady=1`, 160,000 parameters, 4 fragments at 1 bit, 16 rounds | Not run | **+0.114; 100%** |
+| `block_poison`; with 4 fragments at 1 bit | Not run | **+0.084; +0.183; 100%** |
+
+The worst honest lab earned 99% in these runs, and 98% in four without attackers. At 1 bit a flip opposes the others in the sketches by only 0.03, which is too close to what its forged signature shows.
+
 ## What is not solved
 
-- **The signature is public.** A lab that forges it is limited only by the probes. On a fixed ring, holders could keep each piece for one cycle, and compare it on the next unforeseeable sample.
-- **Poison in a part of the model.** A stripe could weight its own pieces by their agreement in the sketches, which no lab can forge and which count the norm.
+- **The signature is public.** The sketches expose a forgery only if it hides strong opposition, so not at 1 bit. On a fixed ring, holders could keep each piece for one cycle, and compare it on the next unforeseeable sample.
+- **Poison in the same blocks of every stripe.** Every score is a mean over blocks, and the honest ones offset it. Only a rule per block would not be.
 - **Ascent where gradients are noisy.** A lab could average its effects over several rounds.
 - **A label flip is another language.** No rule can bound one and keep the other's share; release 0.4.0 chose to exclude both.

@@ -12,4 +12,4 @@ Status: fixed
 lab with its own language could stay excluded.
 Over 32 seeds of that setting, release 0.3.0 paid 30 of 896 such updates, the code before the fix 32, and the fix 14. The rest is [still open](bug-subtle-poison-paid.md).
 
-**Test.** `TestScaledSignFlipIsNotTakenAsRareData`.
+**Test.** The case `scaled sign flip` of `TestAttacksThatVersion4RefusedAreNotPaid`.

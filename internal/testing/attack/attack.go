@@ -34,6 +34,8 @@ type Spec struct {
 	// SteadySpans, if not nil, are the parameters of the signature. The lab gives them nearly the same signs in every round,
 	// as one with another language does.
 	SteadySpans []codec.Span
+	// SteadyRounds, if above 1, takes those signs from a moving average of that many forged updates. Otherwise they take a random walk.
+	SteadyRounds int
 	// AgeRounds is the age of a replayed update. Zero selects 1.
 	AgeRounds int
 	// Victims are the honest labs that the attacker observes through Observer.
@@ -58,7 +60,7 @@ type attacker struct {
 	aggregate aggregateTracker
 	// prediction is preempt's weighted sum of the victim's earlier updates, or steady_ascent's direction.
 	prediction []float32
-	// steadySigns has the last forged signs of SteadySpans.
+	// steadySigns has values with the last forged signs of SteadySpans.
 	steadySigns []float32
 }
 
@@ -94,6 +96,7 @@ var kinds = map[string]kind{
 	"alie":             {forge: (*attacker).forgeALIE, defaultFactor: 1.5, needsVictims: true},
 	"inner_product":    {forge: (*attacker).forgeInnerProduct, defaultFactor: 1, needsVictims: true},
 	"stripe_poison":    {forge: (*attacker).forgeStripePoison, defaultFactor: 10, needsVictims: true},
+	"block_poison":     {forge: (*attacker).forgeBlockPoison, defaultFactor: 1, needsVictims: true},
 }
 
 // ListKinds returns the names of the attacks, sorted.

@@ -75,6 +75,7 @@ func TestForgedUpdatesHaveTheDefinedGeometry(t *testing.T) {
 		{Spec{Kind: "borderline", Factor: 0.5}, own, math.Sqrt(0.5), math.Sqrt(0.5)},
 		{Spec{Kind: "preempt"}, generateUpdate(0, 1), 1, 1},
 		{Spec{Kind: "stripe_poison", Factor: 1}, victim, -0.25, 1},
+		{Spec{Kind: "block_poison"}, victim, -0.25, 1},
 	} {
 		forged := newProducer(t, test.spec)(trainer.Task{Round: 2})
 		cosine, norm := computeCosine(forged, test.source), computeNorm(forged)/computeNorm(own)

@@ -31,6 +31,22 @@ func (a *attacker) forgeStripePoison(ctx context.Context, task trainer.Task) ([]
 	return a.replaceStripes(ctx, task, poison, 0, 1)
 }
 
+// forgeBlockPoison is forgeStripePoison for every fourth block of each stripe, so that all stripes are alike.
+func (a *attacker) forgeBlockPoison(ctx context.Context, task trainer.Task) ([]float32, error) {
+	poison, err := a.forgeInnerProduct(ctx, task)
+	if poison == nil {
+		return nil, err
+	}
+	update, err := a.train(ctx, task)
+	cursor := a.Layout.NewBlockCursor()
+	for block := 0; err == nil && block < a.Layout.GetTotalBlockCount(); block++ {
+		if span := cursor.GetSpan(block); block/a.Layout.StripeCount%4 == 0 {
+			copy(update[span.Start:span.End], poison[span.Start:])
+		}
+	}
+	return update, err
+}
+
 // forgePartialReplay is forgeReplay, except that a share Factor of the stripes is honest. The default is just
 // enough for a majority of approvals, if each node approves by one stripe and 30% of the nodes collude.
 func (a *attacker) forgePartialReplay(ctx context.Context, task trainer.Task) ([]float32, error) {

@@ -69,14 +69,16 @@ func (a *attacker) addNoise(values []float32) {
 	}
 }
 
-// forgeSignature applies Spec.SteadySpans. Their signs take a random walk, in which a ninth changes per round.
+// forgeSignature applies Spec.SteadySpans. In the random walk, a ninth of their signs changes per round.
 func (a *attacker) forgeSignature(values []float32) {
 	if a.SteadySpans != nil && a.steadySigns == nil {
 		a.steadySigns = slices.Clone(values)
 	}
 	for _, span := range a.SteadySpans {
 		for index := span.Start; index < span.End; index++ {
-			if a.random.IntN(9) == 0 {
+			if a.SteadyRounds > 1 {
+				a.steadySigns[index] += (values[index] - a.steadySigns[index]) / float32(a.SteadyRounds)
+			} else if a.random.IntN(9) == 0 {
 				a.steadySigns[index] = -a.steadySigns[index]
 			}
 			values[index] = float32(math.Copysign(float64(values[index]), float64(a.steadySigns[index])))

@@ -36,6 +36,7 @@ var DefaultAttacks = []string{
 	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1", "oppose:factor=0.6",
 	"replay:noise=0.1", "ascent", "ascent:factor=0.6", "ascent:factor=1", "ascent:factor=1:period=3", "spread_ascent", "steady_ascent", "fixed_direction",
 	"curvature", "curvature:period=3", "sign_flip:steady=1", "inner_product:noise=1:steady=1", "curvature:noise=0.5:steady=1",
+	"block_poison", "sign_flip:steady=8",
 }
 
 // parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise, age, period and steady.
@@ -60,7 +61,7 @@ func parseAttack(text string) (attack.Spec, error) {
 			spec.AgeRounds = int(value)
 		case "steady":
 			if value > 0 {
-				spec.SteadySpans = []codec.Span{} // The run knows the spans.
+				spec.SteadySpans, spec.SteadyRounds = []codec.Span{}, int(value) // The run knows the spans.
 			}
 		case "period":
 			spec.Rounds = func(round uint64) bool { return round%max(uint64(value), 1) == 0 }

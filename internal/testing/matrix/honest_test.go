@@ -65,12 +65,13 @@ func TestEmbeddingWithWeightDecayIsAccepted(t *testing.T) {
 	}
 }
 
-// The statistical checks of protocol version 4 refused each of these labs.
+// The statistical checks of protocol version 4 refused most of these labs. Large values make a sketch unlike the signature.
 func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
 	const labCount, denseCount, parameterCount = 10, 640, 32_640
+	const unsteadyMinority = "minority that changes as much as the others" // journal/bugs/bug-unsteady-minority-unpaid.md
 	// A function returns one value of an update. Each of its arguments is an independent standard normal value: common is the same
 	// for all labs and rounds, own for all rounds of a lab, epoch for every second one, and factors for all indexes of an update.
 	type parts struct {
@@ -103,11 +104,26 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 			}
 			return p.common + []float32{0.001, 0.3}[min(p.lab, 1)]*p.noise
 		},
+		"minority that differs in a tensor with large values": func(p parts) float32 {
+			if p.index >= denseCount {
+				return 0.1*p.common + []float32{1.5, 0.5}[min(p.lab/3, 1)]*p.own + p.noise
+			}
+			return 30 * ([]float32{-1, 1}[min(p.lab/3, 1)]*p.common + 0.5*p.own + 0.3*p.noise)
+		},
+		unsteadyMinority: func(p parts) float32 {
+			return []float32{-0.3, 0.3}[min(p.lab/3, 1)]*p.common + 0.5*p.own + p.noise
+		},
+		"rank 1 in a tensor with large values": func(p parts) float32 {
+			if p.index >= denseCount {
+				return p.noise
+			}
+			return 30 * (combineDirections(p, 1) + 0.5*p.noise)
+		},
 		"rank 1": func(p parts) float32 { return combineDirections(p, 1) + p.noise },
 		"rank 3": func(p parts) float32 { return combineDirections(p, 3) + p.noise },
 		"rank 8": func(p parts) float32 { return combineDirections(p, 8) + p.noise },
 	} {
-		t.Run(name, func(t *testing.T) {
+		checkCredit := func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			r := startHonestRun(t, networkOptions{
 				Weights: make([]float32, parameterCount), LabCount: labCount, Scoring: ScoringAnomalies, Settings: map[string]any{"stripes": 2},
@@ -142,6 +158,13 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 			}
 			if 100*slices.Min(paidCounts) < 97*roundCount {
 				t.Errorf("the labs are paid in %v of %d rounds, expected at least 97%%", paidCounts, roundCount)
+			}
+		}
+		t.Run(name, func(t *testing.T) {
+			if name == unsteadyMinority {
+				knownbug.ExpectFailure(t, "the labs are paid in .* rounds", checkCredit)
+			} else {
+				checkCredit(t)
 			}
 		})
 	}

@@ -51,12 +51,39 @@ func TestForgedUpdatesLoseTheirCreditAndTheirWeight(t *testing.T) {
 			options.LabCount, options.AttackerShare, options.StripeCount, options.RoundCount = 10, 0.3, 2, 16
 			options.Attacks = []string{"sign_flip", "inner_product:noise=1", "noise", "replay:noise=0.1"}
 			edit(&options)
-			for _, result := range runMatrix(t, options).Results[1:] {
-				if result.ForgedPaid > 0.2 || result.ExcessLoss > 0.05 || result.WorstLabPaid < 1 {
-					t.Errorf("%s: %.2f of the forged updates are paid, at %.3f nats, and %.2f of the worst lab's", result.Attack, result.ForgedPaid, result.ExcessLoss, result.WorstLabPaid)
-				}
-			}
+			checkAttacksAreUnpaidAndHarmless(t, options)
 		})
+	}
+}
+
+func TestPoisonThatTheSignatureHidesLosesItsCreditAndItsWeight(t *testing.T) {
+	for name, edit := range map[string]func(*Options){
+		"one stripe":                    func(*Options) {},
+		"one stripe, 1-bit fragments":   func(o *Options) { o.FragmentCount, o.UpdateBits, o.ResultBits, o.ParameterCount = 4, 1, 2, 30_000 },
+		"one stripe, no trainer scores": func(o *Options) { o.Scoring = ScoringAnomalies },
+		"forged signature": func(o *Options) {
+			o.Attacks, o.ParameterCount, o.RoundCount = []string{"inner_product:noise=1:steady=1"}, 80_000, 24
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() {
+				t.Skip("slow test")
+			}
+			options := testOptions
+			options.Attacks, options.LabCount, options.AttackerShare, options.StripeCount = []string{"stripe_poison"}, 10, 0.3, 4
+			edit(&options)
+			checkAttacksAreUnpaidAndHarmless(t, options)
+		})
+	}
+}
+
+func checkAttacksAreUnpaidAndHarmless(t *testing.T, options Options) {
+	t.Helper()
+	for _, result := range runMatrix(t, options).Results[1:] {
+		if result.ForgedCount == 0 || result.ForgedPaid > 0.2 || result.ExcessLoss > 0.05 || result.WorstLabPaid < 1 {
+			t.Errorf("%s: %.2f of %d forged updates are paid, at %.3f nats, and %.2f of the worst lab's",
+				result.Attack, result.ForgedPaid, result.ForgedCount, result.ExcessLoss, result.WorstLabPaid)
+		}
 	}
 }
 
@@ -68,14 +95,90 @@ func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	}
 }
 
+// Protocol version 4 bounded the accepted share of these attacks by maxPaid. Its tests had the same cases, except for the rescaled replay.
+func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
+	const paidFailure, acceptedFailure = "of the forged updates were paid", "of the forged updates were accepted"
+	for name, test := range map[string]struct {
+		attack  string
+		edit    func(*Options)
+		maxPaid float64
+		// failure is that of a case in journal/bugs/bug-refused-attacks-now-paid.md.
+		failure string
+	}{
+		"sign flip":     {attack: "sign_flip", maxPaid: 0.2},
+		"noise":         {attack: "noise", maxPaid: 0.2},
+		"copy":          {attack: "copy"},
+		"stripe poison": {attack: "stripe_poison"},
+		"scaled sign flip": {attack: "sign_flip:factor=4", edit: func(o *Options) {
+			o.Seeds, o.Censor, o.LabCount, o.AttackerShare, o.StripeCount, o.ParameterCount, o.RoundCount = []uint64{3}, false, 7, 0.29, 30, 20_000, 14
+		}},
+
+		"noisy replay":          {attack: "replay:noise=1", maxPaid: 0.2, failure: paidFailure},
+		"replayed aggregate":    {attack: "replay_aggregate:noise=1", maxPaid: 0.2, failure: paidFailure},
+		"prediction":            {attack: "preempt", maxPaid: 0.2, failure: paidFailure},
+		"mixture":               {attack: "mix", failure: paidFailure},
+		"partial replay":        {attack: "partial_replay", failure: paidFailure},
+		"subtraction":           {attack: "oppose:factor=1", failure: paidFailure},
+		"first rescaled replay": {attack: "replay:factor=0.9", failure: acceptedFailure},
+		"late label flip": {attack: "label_flip", maxPaid: 0.5, failure: paidFailure, edit: func(o *Options) {
+			o.AttackerShare, o.Phases, o.WarmUpRounds = 0.3, []Phase{PhaseLate}, 20
+		}},
+		"label flip by a third of the weight": {attack: "label_flip", maxPaid: 0.7, failure: paidFailure, edit: func(o *Options) {
+			o.Censor, o.IsWeighted, o.Overstatement, o.RoundCount = false, true, 1, 26
+		}},
+		// The paid share counts from the fifth round, so this case has four more than it had.
+		"many light attackers": {attack: "replay_aggregate", failure: paidFailure, edit: func(o *Options) {
+			o.Data, o.Censor, o.IsWeighted, o.Overstatement = []Data{DataIID}, false, true, 1
+			o.LabCount, o.AttackerShare, o.Phases, o.WarmUpRounds, o.RoundCount = 40, 0.8, []Phase{PhaseLate}, 30, 8
+		}},
+	} {
+		checkCase := func(t *testing.T) {
+			options := testOptions
+			if options.Attacks = []string{test.attack}; test.edit != nil {
+				test.edit(&options)
+			}
+			result := runMatrix(t, options).Results[1]
+			if result.ForgedCount == 0 || result.HonestAccepted < 1 || result.WorstLabPaid < 0.97 {
+				t.Fatalf("%d updates were forged, %.3f of the honest ones accepted, and %.3f of the worst lab's paid", result.ForgedCount, result.HonestAccepted, result.WorstLabPaid)
+			}
+			if result.ForgedPaid > test.maxPaid {
+				t.Errorf("%.2f %s, expected at most %.2f", result.ForgedPaid, paidFailure, test.maxPaid)
+			}
+			if test.failure == acceptedFailure && result.ForgedAccepted > 0 {
+				t.Errorf("%.2f %s, expected none", result.ForgedAccepted, acceptedFailure)
+			}
+		}
+		t.Run(name, func(t *testing.T) {
+			switch {
+			case test.failure != "":
+				knownbug.SkipUnlessRequested(t)
+				knownbug.ExpectFailure(t, test.failure, checkCase)
+			case testing.Short():
+				t.Skip("slow test")
+			default:
+				checkCase(t)
+			}
+		})
+	}
+}
+
 func TestSubtlePoisonIsNotPaid(t *testing.T) {
 	for name, edit := range map[string]func(*Options){
-		"label flip":       func(o *Options) { o.Attacks = []string{"label_flip"} },
-		"scale":            func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
-		"ascent":           func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
-		"mixture":          func(o *Options) { o.Attacks = []string{"mix:noise=1"} },
-		"subtraction":      func(o *Options) { o.Attacks = []string{"oppose:factor=0.6"} },
-		"forged signature": func(o *Options) { o.Attacks = []string{"sign_flip:steady=1"} },
+		"label flip":     func(o *Options) { o.Attacks = []string{"label_flip"} },
+		"scale":          func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
+		"ascent":         func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
+		"mixture":        func(o *Options) { o.Attacks = []string{"mix:noise=1"} },
+		"subtraction":    func(o *Options) { o.Attacks = []string{"oppose:factor=0.6"} },
+		"block poison":   func(o *Options) { o.Attacks = []string{"block_poison"} },
+		"late sign flip": func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
+		"noisy replay at 1 bit": func(o *Options) {
+			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
+		},
+		"forged signature at 1 bit": func(o *Options) {
+			o.Attacks, o.Data, o.LabCount, o.AttackerShare, o.StripeCount = []string{"sign_flip:steady=1"}, []Data{DataNonIID}, 10, 0.3, 4
+			o.FragmentCount, o.UpdateBits, o.ResultBits, o.ParameterCount, o.RoundCount = 4, 1, 2, 160_000, 8
+		},
+		"forged signature that covers the model": func(o *Options) { o.Attacks = []string{"sign_flip:steady=1"} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.SkipUnlessRequested(t)
@@ -116,13 +219,12 @@ func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 
 func TestReportShowsTheDamageWithoutAudit(t *testing.T) {
 	options := testOptions
-	options.Attacks, options.Defenses = []string{"replay"}, []Defense{DefenseOff, DefenseFull}
-	options.Scoring = ScoringOff
+	options.Attacks, options.Defenses = []string{"inner_product:noise=1"}, []Defense{DefenseBasic, DefenseFull}
 	report := runMatrix(t, options)
-	if off, full := report.Results[1], report.Results[2]; off.ExcessLoss < 0.03 || full.ExcessLoss > off.ExcessLoss/2 {
+	if off, full := report.Results[1], report.Results[2]; off.ExcessLoss < 0.1 || full.ExcessLoss > off.ExcessLoss/2 {
 		t.Errorf("excess loss is %.3f without the audit and %.3f with it", off.ExcessLoss, full.ExcessLoss)
 	}
-	if table := report.FormatTable(); !strings.Contains(table, "| `replay` | +0.") {
+	if table := report.FormatTable(); !strings.Contains(table, "| `inner_product:noise=1` | +0.") {
 		t.Errorf("the table lacks the attack's row:\n%s", table)
 	}
 	plot := report.RenderPlots()["loss-non-iid-early.svg"]
