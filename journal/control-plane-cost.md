@@ -131,3 +131,6 @@ TLS handshakes were 10% of a profile that includes the start; their share in lat
 | With the three changes | 0.98, 0.87, 0.86 | 12.7, 12.6, 11.3 | 1.7 to 1.9 | 106 MB |
 
 The targets of 0.6 and 8 s are missed.
+
+**The longer tick was withdrawn.** The real runs above added 8 times the excess lag to an overloaded node's tick. With that factor, seed 11 of `TestSaturatedSeedsLoseNoTimelyUpdate` lost three updates, so it is 3 again.
+The seed had passed with 8 before unrelated changes, so its margin is small with either. The real runs were not repeated.

@@ -442,7 +442,7 @@ func TestOnlySustainedLatenessLengthensTheTick(t *testing.T) {
 		lateness, expected time.Duration
 		count              int
 	}{
-		{0, tick, 100}, {8 * tick, tick, 1}, {4 * tick, 25 * tick, 100}, {5 * time.Second, tick + announce, 4},
+		{0, tick, 100}, {8 * tick, tick, 1}, {8 * tick, 22 * tick, 100}, {5 * time.Second, tick + announce, 4},
 	} {
 		node, interval := n.newNode(0), time.Duration(0)
 		node.AddPeer(0, 1)

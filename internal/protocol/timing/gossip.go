@@ -43,7 +43,7 @@ func IsOverloaded(lag time.Duration) bool { return lag > preemptionInterval }
 
 // OverloadTick is what a lag adds to the tick. A node that is short of CPU works in larger, cheaper batches.
 func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
-	return min(8*s.getExcessLag(lag), s.AnnounceInterval())
+	return min(3*s.getExcessLag(lag), s.AnnounceInterval())
 }
 
 // OverloadDelay is what a lag adds to the repair timeout.
