@@ -18,13 +18,15 @@ const (
 	backlogDivisor = 3
 )
 
-// priority orders chunks; the lowest goes first. After the first, each group of updates has one priority for the active
+// priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for the active
 // stripes, which are fetched update by update, and then one for each other stripe, in the order of the node's rank.
 // The first copies of a group precede the previous group.
 type priority int
 
 const (
 	priorityFirstCopy priority = iota
+	// The first copies of the second group take this value, so that they follow those of the first.
+	_
 	priorityFirstGroup
 
 	prioritiesPerGroup          = 1 + update.MaxChunkCount

@@ -38,6 +38,8 @@ type Outcome struct {
 	CountRefusals func(genesis.Participant) int
 	// IsContested reports whether so many audits have refused an update that the correct nodes alone may not approve it.
 	IsContested func(genesis.Participant) bool
+	// IsOverloaded says that overload has lengthened the round's period.
+	IsOverloaded bool
 }
 
 // hasHeld reports whether participant's update has exceeded Rule.MaxHoldTime. Overloaded nodes can delay the verdicts on any
@@ -47,8 +49,8 @@ func (r *Round) hasHeld(participant genesis.Participant, outcome Outcome) bool {
 	return w.heldFor > r.MaxHoldTime || w.heldFor+w.undecidedFor > r.MaxHoldTime && !outcome.IsAccepted(participant) && outcome.IsContested(participant)
 }
 
-// AddRound takes a finished round. If over two fifths of its timely updates have held it or are left unresolved, the cause is more
-// likely the network, and it counts against no lab.
+// AddRound takes a finished round. If over two fifths of its timely updates have held it or are left unresolved, or if the network is
+// overloaded, the cause is more likely the network, and it counts against no lab.
 func (h History) AddRound(round *Round, outcome Outcome) {
 	var offenders []genesis.Participant
 	unresolvedCount := 0
@@ -67,7 +69,7 @@ func (h History) AddRound(round *Round, outcome Outcome) {
 			unresolvedCount++
 		}
 	}
-	if 5*(len(offenders)+unresolvedCount) > 2*outcome.TimelyCount {
+	if outcome.IsOverloaded || 5*(len(offenders)+unresolvedCount) > 2*outcome.TimelyCount {
 		return
 	}
 	for _, participant := range offenders {

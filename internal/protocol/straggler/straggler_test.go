@@ -114,7 +114,7 @@ func TestLongWaitForVerdictsCountsOnlyAgainstAContestedUpdateThatIsNotAccepted(t
 		history, round := History{}, NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, test.timeline)
 		history.AddRound(round, Outcome{
-			1, timelyCount, func(genesis.Participant) bool { return test.isAccepted }, countQuorum, func(genesis.Participant) bool { return test.isContested },
+			1, timelyCount, func(genesis.Participant) bool { return test.isAccepted }, countQuorum, func(genesis.Participant) bool { return test.isContested }, false,
 		})
 		if labs := history.ListLabsInBackoff(2); len(labs) != test.expectedCount {
 			t.Errorf("%+v: labs %v are in a backoff", test, labs)
@@ -154,7 +154,7 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 				awaitedRounds = append(awaitedRounds, number)
 			}
 			runTimelines(round, 0, slices.Repeat([]string{timeline}, test.offenderCount)...)
-			history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return timeline != stall }, countQuorum, isNever})
+			history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return timeline != stall }, countQuorum, isNever, false})
 		}
 		if !slices.Equal(awaitedRounds, test.awaitedRounds) && (test.awaitedRounds != nil || len(awaitedRounds) != 400) {
 			t.Errorf("%s: lab 0 is awaited in rounds %v, expected %v", test.name, awaitedRounds, test.awaitedRounds)
@@ -167,7 +167,7 @@ func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
 	for number := range uint64(3) {
 		round := NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, "lll")
-		history.AddRound(round, Outcome{number, timelyCount, isNever, func(genesis.Participant) int { return testRule.Quorum - 1 }, isNever})
+		history.AddRound(round, Outcome{number, timelyCount, isNever, func(genesis.Participant) int { return testRule.Quorum - 1 }, isNever, false})
 	}
 	if labs := history.ListLabsInBackoff(3); len(labs) > 0 {
 		t.Errorf("labs %v are in a backoff, expected none", labs)
@@ -179,7 +179,7 @@ func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 	for index, expectedCount := range []int{0, 1, 0, 0} {
 		number, round := uint64(index+1), NewRound(testRule, testRule.LabCount)
 		runTimelines(round, 0, "llll")
-		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return number == 3 }, countQuorum, isNever})
+		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return number == 3 }, countQuorum, isNever, false})
 		if labs := history.ListLabsInBackoff(number + 1); len(labs) != expectedCount {
 			t.Errorf("after round %d labs %v are in a backoff, expected %d", number, labs, expectedCount)
 		}
@@ -194,5 +194,15 @@ func TestMutantsAreCaught(t *testing.T) {
 		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
 	} {
 		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), ".")
+	}
+}
+
+func TestOverloadedRoundsStartNoBackoff(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		history, round := History{}, &Round{Rule: testRule, waits: []wait{{heldFor: testRule.MaxHoldTime + 1}}}
+		history.AddRound(round, Outcome{1, 10, isNever, countQuorum, isNever, isOverloaded})
+		if labs := history.ListLabsInBackoff(2); (len(labs) == 0) != isOverloaded {
+			t.Errorf("with IsOverloaded = %v, the labs %v have a backoff", isOverloaded, labs)
+		}
 	}
 }
