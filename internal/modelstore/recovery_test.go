@@ -132,19 +132,23 @@ func (r *testRun) newDisk() *memoryfs.FS {
 }
 
 // startNode opens the Store of a lab whose chain has certifiedRound. It needs a synctest bubble.
-func (r *testRun) startNode(t *testing.T, lab int, fileSystem store.FS, certifiedRound uint64) *testNode {
+func (r *testRun) startNode(t *testing.T, lab int, fileSystem store.FS, certifiedRound uint64, edits ...func(*Options)) *testNode {
 	n := &testNode{t: t, run: r, chain: must(chain.Open(memoryfs.New(), r.Config)), results: make(chan error, 1)}
 	for round := range certifiedRound {
 		n.certifyRound(round + 1)
 	}
 	isOpen := make(chan struct{})
-	s, held, err := Open(Options{
+	options := Options{
 		FS: fileSystem, Chain: n.chain, Key: r.Keys[lab].Public(), Logger: slog.New(slog.DiscardHandler), ReportDiskFailure: func(error) {},
 		Post: func(input func(time.Duration, aggregation.JobHandler)) {
 			<-isOpen
 			input(0, n)
 		},
-	})
+	}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	s, held, err := Open(options)
 	if n.Store = must(s, err); held != nil {
 		n.round = held.Round
 	}
@@ -427,8 +431,7 @@ func TestDiskUseStaysWithinTheEstimate(t *testing.T) {
 			defer mutex.Unlock()
 			maxBytes = max(maxBytes, byteCount)
 			return nil
-		}), 0)
-		node.options.Retention.CheckpointGigabytes = new(uint32(0))
+		}), 0, func(options *Options) { options.Retention.CheckpointGigabytes = new(uint32(0)) })
 		node.advanceTo(lastRound)
 		node.stop()
 		// Without older checkpoints, a full node needs at most a checkpoint more than a light node.
