@@ -49,13 +49,14 @@ type localnetCommand struct {
 	StallTimeout time.Duration `group:"Debugging" placeholder:"DURATION" help:"Give up after this long without progress (default: the round period plus 90s)."`
 	Profile      *scenario.Set `group:"Debugging" placeholder:"NODES" help:"Write cpu.pprof and heap.pprof into the directories of these nodes."`
 	Trace        bool          `group:"Debugging" help:"Count every frame on the wire by type, and check the result."`
+	Sample       bool          `group:"Debugging" help:"Sample the use of CPU, links and disk, for the timeline of the report."`
 	LogLevel     slog.Level    `group:"Debugging" default:"info" help:"Level of the nodes' logs."`
 }
 
 func (c *localnetCommand) Run(ctx context.Context) error {
 	options := localnet.Options{
 		Progress: os.Stdout, Placement: localnet.Placement{Hosts: c.Hosts, LightHosts: c.LightHosts, Index: c.HostIndex},
-		RecordPath: c.Record, Linger: c.Linger, StallTimeout: c.StallTimeout, ProfiledNodes: c.Profile, IsTraced: c.Trace, LogLevel: c.LogLevel,
+		RecordPath: c.Record, Linger: c.Linger, StallTimeout: c.StallTimeout, ProfiledNodes: c.Profile, IsTraced: c.Trace, IsSampled: c.Sample, LogLevel: c.LogLevel,
 	}
 	var err error
 	options.Scenario, err = c.loadScenario()

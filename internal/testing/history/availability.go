@@ -65,6 +65,7 @@ type nodeHistory struct {
 	progress     []Entry
 	peakRSSBytes uint64
 	trace        []TraceRow
+	samples      []Entry
 }
 
 // uncleanStart is a KindStart entry, with the round that was open in the network.

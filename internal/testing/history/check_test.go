@@ -250,14 +250,14 @@ func TestReportFigures(t *testing.T) {
 	run.delayNode(3, 102)
 	report := run.buildReport()
 	for name, test := range map[string]struct{ actual, expected any }{
-		"sync from the last publish":       {report.Rounds[0].SyncSeconds, Distribution{8, 11, 11}},
-		"sync with an absent lab":          {report.Rounds[2].SyncSeconds, Distribution{9, 12, 12}},
-		"model from the deadline":          {report.Rounds[2].DeadlineToModelSeconds, Distribution{4, 7, 7}},
-		"sync without the cut-off node":    {report.Rounds[1].FullSyncSeconds, Distribution{7, 8, 8}},
-		"finality":                         {report.Rounds[0].FinalitySeconds, Distribution{3, 6, 6}},
-		"payload bytes of the full nodes":  {report.Rounds[0].PayloadBytesReceived, Distribution{200, 400, 400}},
-		"all bytes of the light nodes":     {report.Rounds[0].LightBytesReceived, Distribution{501, 601, 601}},
-		"peak RSS":                         {report.PeakRSSBytes, Distribution{3, 6, 6}},
+		"sync from the last publish":       {report.Rounds[0].SyncSeconds, Distribution{8, 11, 11, 11}},
+		"sync with an absent lab":          {report.Rounds[2].SyncSeconds, Distribution{9, 12, 12, 12}},
+		"model from the deadline":          {report.Rounds[2].DeadlineToModelSeconds, Distribution{4, 7, 7, 7}},
+		"sync without the cut-off node":    {report.Rounds[1].FullSyncSeconds, Distribution{7, 8, 8, 8}},
+		"finality":                         {report.Rounds[0].FinalitySeconds, Distribution{3, 6, 6, 6}},
+		"payload bytes of the full nodes":  {report.Rounds[0].PayloadBytesReceived, Distribution{200, 400, 400, 400}},
+		"all bytes of the light nodes":     {report.Rounds[0].LightBytesReceived, Distribution{501, 601, 601, 601}},
+		"peak RSS":                         {report.PeakRSSBytes, Distribution{3, 6, 6, 6}},
 		"recovery":                         {*report.Faults[0].RecoverySeconds, 2.0},
 		"timely updates without a skipper": {report.Rounds[2].TimelyHonestCount, 5},
 		"violation count":                  {len(report.Violations), 0},

@@ -44,6 +44,8 @@ const (
 	KindFaultEnd   Kind = "fault_end"
 	// KindAttack: the scenario's adversary Index acted.
 	KindAttack Kind = "attack"
+	// KindSample has Sample.
+	KindSample Kind = "sample"
 )
 
 // Entries about the steps of a round, from the node's observer.
@@ -122,6 +124,7 @@ type Entry struct {
 	TimeLeft time.Duration `json:"time_left,omitempty"`
 
 	Usage    *Usage                        `json:"usage,omitempty"`
+	Sample   *Sample                       `json:"sample,omitempty"`
 	Trace    []TraceRow                    `json:"trace,omitempty"`
 	Run      *Run                          `json:"run,omitempty"`
 	Document *certificate.RoundDocument    `json:"document,omitempty"`

@@ -85,6 +85,8 @@ func (h *History) Add(entry Entry) error {
 		h.evidence = append(h.evidence, entry)
 	case KindTrace:
 		h.nodes[entry.Node].trace = entry.Trace
+	case KindSample:
+		h.nodes[entry.Node].samples = append(h.nodes[entry.Node].samples, entry)
 	case KindForgotten:
 		h.failures = append(h.failures, entry)
 	case KindLoss:
@@ -103,7 +105,7 @@ func (h *History) validateEntry(entry Entry) error {
 	case !isNode(entry.Node) || entry.Round > scenario.LastPossibleRound:
 		return fmt.Errorf("node or round %d is outside the run", entry.Round)
 	case entry.Kind == KindRun && entry.Run == nil, entry.Kind == KindDocument && entry.Document == nil,
-		entry.Kind == KindEvidence && entry.Evidence == nil:
+		entry.Kind == KindEvidence && entry.Evidence == nil, entry.Kind == KindSample && entry.Sample == nil:
 		return fmt.Errorf("field %q is missing", entry.Kind)
 	case entry.Kind == KindRun && entry.Run.Version != RecordVersion:
 		return fmt.Errorf("record version is %d, expected %d", entry.Run.Version, RecordVersion)

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -98,6 +97,7 @@ type FaultReport struct {
 // Distribution summarizes one value per node by nearest rank. It is all zeros without values.
 type Distribution struct {
 	P50 float64 `json:"p50"`
+	P90 float64 `json:"p90"`
 	P99 float64 `json:"p99"`
 	Max float64 `json:"max"`
 }
@@ -109,11 +109,14 @@ func (s sampleSet) addSample(target *Distribution, value float64) {
 	s[target] = append(s[target], value)
 }
 
+// getRank returns how many of count values lie at or below a percentile.
+func getRank(percent, count int) int { return (percent*count + 99) / 100 }
+
 func (s sampleSet) fillDistributions() {
 	for target, values := range s {
 		slices.Sort(values)
-		getPercentile := func(percent float64) float64 { return values[int(math.Ceil(percent*float64(len(values))/100))-1] }
-		*target = Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+		getPercentile := func(percent int) float64 { return values[getRank(percent, len(values))-1] }
+		*target = Distribution{P50: getPercentile(50), P90: getPercentile(90), P99: getPercentile(99), Max: getPercentile(100)}
 	}
 }
 
@@ -175,7 +178,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	config := h.GetConfig(number)
 	report.IsRingDrawn = availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: number}).IsDrawn()
 	samples := sampleSet{}
-	var measured []*nodeRound
+	var measured []int
 	for node, steps := range round.nodes {
 		// A lab that is added later also reports the round, when it catches up.
 		if !h.scenario.IsHonest(node, number) || !config.IsActive(genesis.Participant(node)) {
@@ -212,7 +215,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 		}
 		isFull := config.IsFull(genesis.Participant(node))
 		if isFull {
-			measured = append(measured, steps)
+			measured = append(measured, node)
 			addDuration(&report.FullSyncSeconds, syncStart, heldTime)
 		} else {
 			addDuration(&report.LightSyncSeconds, syncStart, heldTime)
@@ -221,7 +224,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 			samples.addUsage(&report, steps.usage, isFull)
 		}
 	}
-	report.Timeline = buildTimeline(measured, syncStart)
+	report.Timeline = h.buildTimeline(round, measured, syncStart)
 	samples.fillDistributions()
 	return report
 }

@@ -38,6 +38,7 @@ type Options struct {
 	StallTimeout  time.Duration
 	ProfiledNodes *scenario.Set
 	IsTraced      bool
+	IsSampled     bool
 	LogLevel      slog.Level
 }
 

@@ -33,7 +33,7 @@ const (
 // buildPlan assigns nodes and ports.
 func (l *launcher) buildPlan() (err error) {
 	s := l.Scenario
-	l.plan = worker.Plan{Scenario: s, LauncherToken: rand.Text(), IsTraced: l.IsTraced, ProfiledNodes: l.ProfiledNodes.ListBelow(s.Labs)}
+	l.plan = worker.Plan{Scenario: s, LauncherToken: rand.Text(), IsTraced: l.IsTraced, IsSampled: l.IsSampled, ProfiledNodes: l.ProfiledNodes.ListBelow(s.Labs)}
 	parameterLimit := multiHostRecomputedParameterLimit
 	if l.Placement.isMultiHost() {
 		if l.plan.LocalNodes, l.plan.Addresses, err = l.Placement.assignNodes(s); err != nil {

@@ -46,6 +46,8 @@ type Plan struct {
 	ProfiledNodes []int
 	// IsTraced enables the trace of the wire.
 	IsTraced bool
+	// IsSampled enables the entries of history.KindSample.
+	IsSampled bool
 }
 
 // Hello is a worker's first message. It is sent once the worker's ports are

@@ -53,6 +53,7 @@ type worker struct {
 
 	network    *link.Network
 	fileSystem *disk.FS
+	syncTimer  disk.SyncTimer
 	launcher   *launcherConnection
 	isRestart  bool
 	startTime  time.Time
@@ -84,7 +85,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	nodeOptions := node.Options{
-		Genesis: w.genesis, Key: w.key, FS: w.fileSystem, Logger: w.logger,
+		Genesis: w.genesis, Key: w.key, FS: &w.syncTimer, Logger: w.logger,
 		Observer: w.observeEvent,
 	}
 	apiListener, err := w.bindPorts(&nodeOptions)
@@ -125,6 +126,9 @@ func Run(ctx context.Context, options Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, apiListener) })
 	group.Go(func() error { return w.runTrainer(ctx, "http://"+apiListener.Addr().String()) })
+	if w.plan.IsSampled {
+		group.Go(func() error { return w.reportSamples(ctx) })
+	}
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
@@ -192,6 +196,7 @@ func (w *worker) openDisk() error {
 		fileSystem, err = disk.NewMirrorFS(w.config.DataDirectory)
 	}
 	w.fileSystem = disk.NewFS(fileSystem, w.settings.FsyncDelay)
+	w.syncTimer.FS = w.fileSystem
 	return err
 }
 
