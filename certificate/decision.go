@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -25,6 +26,8 @@ type DecisionStatement struct {
 	NextSeed signing.Hash `json:"next_seed,omitzero"`
 	// NextPeriodState is that of the next round. It is present from genesis.RulePeriodExponent on.
 	NextPeriodState Optional[PeriodState] `json:"next_period_state,omitzero"`
+	// Activity is that of this round, after its table. It is empty before genesis.RuleActivity.
+	Activity Activity `json:"activity,omitempty"`
 }
 
 // statementDomains is indexed by DecisionStatement.Version.
@@ -58,7 +61,7 @@ func (s DecisionStatement) appendFields(message signing.Message) signing.Message
 		message = message.Hash(s.NextSeed)
 	}
 	if s.Version() >= 3 {
-		message = s.NextPeriodState.Value.appendFields(message)
+		message = s.NextPeriodState.Value.appendFields(message).Bytes([]byte(s.Activity))
 	}
 	return message
 }
@@ -82,7 +85,7 @@ func (s DecisionStatement) Verify(config *genesis.Config, certificate Certificat
 	if expected := getStatementVersion(config.Settings); s.Version() != expected {
 		return fmt.Errorf("the statement of round %d has the fields of format version %d, expected %d", s.Round, s.Version(), expected)
 	}
-	if err := s.NextPeriodState.Value.validate(); err != nil {
+	if err := cmp.Or(s.NextPeriodState.Value.validate(), s.Activity.validate(config)); err != nil {
 		return fmt.Errorf("the statement of round %d: %w", s.Round, err)
 	}
 	if err := certificate.Verify(config, s.Message()); err != nil {
@@ -110,6 +113,7 @@ func ReadDecisionStatement(reader *wire.Reader) DecisionStatement {
 	}
 	if version >= 3 {
 		statement.NextPeriodState = NewOptional(readPeriodState(reader))
+		statement.Activity = Activity(reader.Bytes(reader.Count(1)))
 	}
 	if version != statement.Version() {
 		reader.Fail("unsupported format version %d, expected %d", version, statement.Version())

@@ -32,10 +32,12 @@ func (p PeriodState) Period(config *genesis.Config) time.Duration {
 	return config.Settings.Period() << p.Exponent
 }
 
-// IsOverloaded reports whether t accepts under half of the weight, although half of it had timely headers. A third of the
+// IsOverloaded reports whether t accepts under half of Thresholds.Weight, although half of it had timely headers. A third of the
 // weight must be rejected, so that the faulty labs alone cannot make a round overloaded.
-func (t Table) IsOverloaded(config *genesis.Config) bool {
-	accepted, rejected, total := t.SumWeight(config, Accept), t.SumWeight(config, Rejected), config.TotalWeight()
+func (t Table) IsOverloaded(config *genesis.Config, activity Activity) bool {
+	_, accepted := activity.CountEntries(config, t, Accept)
+	_, rejected := activity.CountEntries(config, t, Rejected)
+	total := activity.Thresholds(config).Weight
 	return 2*accepted < total && 2*(accepted+rejected) >= total && 3*rejected >= total
 }
 
@@ -49,27 +51,18 @@ func (t Table) Count(kind Kind) (count int) {
 	return count
 }
 
-// SumWeight returns the weight of the labs whose entry has the given kind.
-func (t Table) SumWeight(config *genesis.Config, kind Kind) (weight int) {
-	for index, value := range t {
-		if value.Kind == kind {
-			weight += config.Weight(genesis.Participant(index))
-		}
-	}
-	return weight
-}
-
 // computeNextPeriodState returns the state after the round that table decides. nextConfig governs the round after it.
-func (c RoundContext) computeNextPeriodState(table Table, nextConfig *genesis.Config) PeriodState {
+func (c RoundContext) computeNextPeriodState(table Table, activity Activity, nextConfig *genesis.Config) PeriodState {
+	_, acceptedWeight := activity.CountEntries(c.Config, table, Accept)
 	state := c.PeriodState
 	// After an overloaded round the labs may still be downloading its model, so they are missing and not rejected.
-	isBelowHalf := c.Config.AcceptsUpdates() && 2*table.SumWeight(c.Config, Accept) < c.Config.TotalWeight()
+	isBelowHalf := c.Config.AcceptsUpdates() && acceptedWeight < activity.Thresholds(c.Config).FullStepWeight()
 	switch {
 	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
 		return PeriodState{}
 	case isBelowHalf && state.Cooldown == PeriodCooldownRounds:
 		return PeriodState{min(state.Exponent+1, MaxPeriodExponent), PeriodCooldownRounds}
-	case table.IsOverloaded(c.Config):
+	case table.IsOverloaded(c.Config, activity):
 		return PeriodState{state.Exponent, PeriodCooldownRounds}
 	case state.Exponent == 0:
 		return PeriodState{}

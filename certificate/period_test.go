@@ -64,7 +64,7 @@ func TestFaultyLabsAloneMakeNoRoundOverloaded(t *testing.T) {
 	config := testnetwork.New(periodLabCount, 4).Config
 	for rejectedCount := 0; 3*rejectedCount < periodLabCount; rejectedCount++ {
 		for acceptedCount := range periodLabCount - rejectedCount + 1 {
-			if newCountedTable(acceptedCount, rejectedCount).IsOverloaded(config) {
+			if newCountedTable(acceptedCount, rejectedCount).IsOverloaded(config, "") {
 				t.Errorf("%d accepted and %d rejected updates of %d are overload", acceptedCount, rejectedCount, periodLabCount)
 			}
 		}

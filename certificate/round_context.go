@@ -18,6 +18,8 @@ type RoundContext struct {
 	Bans Bans
 	// PeriodState is the NextPeriodState of the previous round's statement, or zero.
 	PeriodState PeriodState
+	// Activity is that with which the round starts.
+	Activity Activity
 }
 
 // NewFirstRoundContext returns the context of round 1.
@@ -37,12 +39,13 @@ func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput si
 		BansDigest:       c.computeNextBans(table, nextConfig).Digest(networkID),
 		ConfigDigest:     c.Config.Digest,
 		NextConfigDigest: nextConfig.Digest,
+		Activity:         c.Activity.ApplyTable(c.Config, table),
 	}
 	if c.Config.Settings.Has(genesis.RuleSeed) {
 		statement.NextSeed = signing.NewMessage("seed", networkID).Uint64(c.Round).Hash(c.Seed).Hash(ticketOutput).Digest()
 	}
 	if c.Config.Settings.Has(genesis.RulePeriodExponent) {
-		statement.NextPeriodState = NewOptional(c.computeNextPeriodState(table, nextConfig))
+		statement.NextPeriodState = NewOptional(c.computeNextPeriodState(table, statement.Activity, nextConfig))
 	}
 	return Decision{Statement: statement, Table: table, Amendment: amendment}
 }
@@ -57,6 +60,7 @@ func (c RoundContext) Advance(decision Decision) RoundContext {
 		Seed:           decision.Statement.GetNextSeed(),
 		Bans:           c.computeNextBans(decision.Table, nextConfig),
 		PeriodState:    decision.Statement.NextPeriodState.Value,
+		Activity:       decision.Statement.Activity.Advance(c.Config, nextConfig),
 	}
 }
 

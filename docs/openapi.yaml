@@ -471,6 +471,18 @@ components:
     Hashes: {type: array, items: {$ref: "#/components/schemas/Hash"}}
     Signature: {type: string, pattern: "^[0-9a-f]{128}$"}
 
+    Activity:
+      type: array
+      description: The labs that are joining or inactive, or whose last entry is `missing`, in ascending order.
+      items:
+        type: object
+        additionalProperties: false
+        required: [participant]
+        properties:
+          participant: {$ref: "#/components/schemas/Count"}
+          joining: {const: true}
+          inactive: {const: true}
+          missing_rounds: {type: integer, minimum: 1, maximum: 30}
     Status:
       type: object
       additionalProperties: false
@@ -543,6 +555,9 @@ components:
               protocol_version: {type: integer}
         weight: {$ref: "#/components/schemas/Count", description: This lab's weight in the roster.}
         total_weight: {$ref: "#/components/schemas/Count"}
+        activity: {enum: [active, joining, inactive], description: This lab's state in the open round. Absent if it has no weight.}
+        active_weight: {$ref: "#/components/schemas/Count", description: The weight of the labs that are neither joining nor inactive.}
+        required_weight: {$ref: "#/components/schemas/Count", description: The accepted weight that moves the model.}
         last_rollback_unknown: {type: boolean, description: "True if the archive was unreadable or too slow, so that `last_rollback` and `undone` may be missing or outdated."}
         last_rollback:
           type: object
@@ -620,6 +635,7 @@ components:
                 name: {type: string}
                 first_row: {$ref: "#/components/schemas/Count"}
                 row_count: {$ref: "#/components/schemas/Count"}
+        activity: {$ref: "#/components/schemas/Activity", description: At the start of the open round.}
         addresses:
           type: object
           description: By participant, the address that this node dials where it differs from the roster's.
@@ -754,6 +770,7 @@ components:
         config_digest: {$ref: "#/components/schemas/Hash"}
         next_config_digest: {$ref: "#/components/schemas/Hash"}
         next_seed: {$ref: "#/components/schemas/Hash", description: Absent in a round of protocol version 1.}
+        activity: {$ref: "#/components/schemas/Activity", description: After this round's table. Absent if it is empty.}
         next_period_state:
           type: object
           description: Absent before protocol version 5. The next round's period is round_period * 2^exponent.

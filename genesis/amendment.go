@@ -156,6 +156,10 @@ func (s *Settings) Override(values map[string]any) error {
 	if err != nil {
 		return fmt.Errorf("settings: %w", err)
 	}
+	// An operator who writes 0 means no minimum, and would get the default of 1.
+	if _, isNamed := values["min_active_weight"]; isNamed {
+		return checkMinActiveWeight(s.MinActiveWeight)
+	}
 	return nil
 }
 

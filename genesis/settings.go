@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -84,6 +85,9 @@ type Settings struct {
 	// ScaledStep lets a round with under half of the weight move the model, by a step that is scaled by its share. It is off
 	// by default, because faulty labs can be most of such a round. Turn it on if many labs are often absent (journal/weights.md).
 	ScaledStep bool `toml:"scaled_step" json:"scaled_step"`
+	// MinActiveWeight is the share of the roster's weight down to which the thresholds of a step follow the active labs. 0 selects 1,
+	// because each honest lab that leaves raises the faulty labs' share. Lower it if training must outlast departures (journal/active-weight.md).
+	MinActiveWeight float64 `toml:"min_active_weight,omitempty" json:"min_active_weight"`
 	// OuterRate and OuterMomentum parameterize the outer Nesterov step.
 	OuterRate     float64       `toml:"outer_rate" json:"outer_rate"`
 	OuterMomentum float64       `toml:"outer_momentum" json:"outer_momentum"`
@@ -131,6 +135,15 @@ func (s Settings) GetResultBits() int { return cmp.Or(s.ResultBits, 4) }
 // GetFragmentCount returns FragmentCount, or its default.
 func (s Settings) GetFragmentCount() int { return cmp.Or(s.FragmentCount, 1) }
 
+// GetMinActiveWeight returns MinActiveWeight, or its default.
+func (s Settings) GetMinActiveWeight() float64 { return cmp.Or(s.MinActiveWeight, 1) }
+
+// ComputeMinActiveWeight returns the share GetMinActiveWeight of rosterWeight, rounded up. The share counts in thousandths,
+// so that 0.07 of 100 is 7.
+func (s Settings) ComputeMinActiveWeight(rosterWeight int) int {
+	return int((int64(math.Round(s.GetMinActiveWeight()*1000))*int64(rosterWeight) + 999) / 1000)
+}
+
 // Validate returns an error that names every setting outside its range.
 func (s Settings) Validate() error {
 	var stateError, resultBitsError error
@@ -152,11 +165,16 @@ func (s Settings) Validate() error {
 		checkRange("straggler_timeout", s.GetStragglerTimeout(0), 100*time.Millisecond, 24*time.Hour),
 		checkRange("ban_rounds", s.BanRounds, 0, 1<<32),
 		checkRange("stripes", s.Stripes, 0, MaxStripes),
+		checkMinActiveWeight(s.GetMinActiveWeight()),
 		checkRange("outer_rate", s.OuterRate, 0.001, 2),
 		checkRange("outer_momentum", s.OuterMomentum, 0, 0.99),
 		stateError,
 		s.Audit.Validate(),
 	)
+}
+
+func checkMinActiveWeight(share float64) error {
+	return checkRange("min_active_weight", share, 0.001, 1)
 }
 
 func checkRange[T ~int | ~int64 | ~uint64 | ~float64](name string, value, minimum, maximum T) error {

@@ -64,6 +64,8 @@ const (
 	RuleFragments Rule = 5
 	// RuleAnyHolders makes any f+1 creators enough for a stripe of a fixed ring.
 	RuleAnyHolders Rule = 5
+	// RuleActivity adds the labs' activity to the decision statement, and min_active_weight. The thresholds of a step follow both.
+	RuleActivity Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.
@@ -94,6 +96,9 @@ func (c *Config) checkVersionedKeys(named Settings) error {
 	}
 	if (c.Settings.FragmentCount != 0 || c.Settings.ResultBits != 0) && !c.Settings.Has(RuleFragments) {
 		return errors.New("fragment_count and result_bits need protocol_version = 5")
+	}
+	if c.Settings.MinActiveWeight != 0 && !c.Settings.Has(RuleActivity) {
+		return errors.New("min_active_weight needs protocol_version = 5")
 	}
 	if !c.Settings.Has(RuleWeights) {
 		if slices.ContainsFunc(c.Members, func(member Member) bool { return member.Resources != Resources{} }) {

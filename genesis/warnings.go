@@ -11,5 +11,10 @@ func (c *Config) ListWarnings() (warnings []string) {
 				index, member.Name, weight, c.totalWeight))
 		}
 	}
+	if minWeight := c.Settings.ComputeMinActiveWeight(c.totalWeight); minWeight < c.totalWeight {
+		warnings = append(warnings, fmt.Sprintf(
+			"with min_active_weight = %v, the model is safe from faulty labs only below a third of the active weight. After departures that can be a weight of at most %d instead of %d, of %d in all",
+			c.Settings.MinActiveWeight, (minWeight-1)/3, (c.totalWeight-1)/3, c.totalWeight))
+	}
 	return append(warnings, c.listHolderWarnings()...)
 }

@@ -223,5 +223,5 @@ func printGenesis(output outputFlags, config *genesis.Config) error {
 	if needs.aggregateTime > timing.FinalityBound {
 		fmt.Fprintf(os.Stderr, "warning: the full nodes' declared capacities need %s to send the light nodes a round's aggregate, so models will be late at any round_period\n", needs.aggregateTime)
 	}
-	return output.printResult(api.DescribeNetwork(config), text.String()+formatMembers(config.Members))
+	return output.printResult(api.DescribeNetwork(config), text.String()+formatMembers(config.Members, ""))
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/signing"
@@ -57,13 +58,13 @@ func (c *rosterShowCommand) Run(ctx context.Context) error {
 	for index := range members {
 		members[index].Address = cmp.Or(network.Addresses[genesis.Participant(index)], members[index].Address)
 	}
-	return c.printResult(network, fmt.Sprintf("state: %s\nconfig digest: %s\n\n%s", network.Settings.State, network.ConfigDigest, formatMembers(members)))
+	return c.printResult(network, fmt.Sprintf("state: %s\nconfig digest: %s\n\n%s", network.Settings.State, network.ConfigDigest, formatMembers(members, network.Activity)))
 }
 
-func formatMembers(members []genesis.Member) string {
+func formatMembers(members []genesis.Member, activity certificate.Activity) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "participant\tname\trole\taddress\tpublic key\tweight\tcapacity")
+	fmt.Fprintln(table, "participant\tname\trole\taddress\tpublic key\tweight\tcapacity\tactivity")
 	for participant, member := range members {
 		role := "light"
 		if member.Removed {
@@ -75,10 +76,22 @@ func formatMembers(members []genesis.Member) string {
 		if member.CapacityMbit != 0 {
 			capacity = fmt.Sprintf("%v Mbit/s", member.CapacityMbit)
 		}
-		fmt.Fprintf(table, "%d\t%q\t%s\t%s\t%s\t%d\t%s\n", participant, member.Name, role, member.Address, member.PublicKey, member.GetWeight(), capacity)
+		fmt.Fprintf(table, "%d\t%q\t%s\t%s\t%s\t%d\t%s\t%s\n", participant, member.Name, role, member.Address, member.PublicKey, member.GetWeight(), capacity,
+			describeActivity(activity.Get(genesis.Participant(participant))))
 	}
 	table.Flush()
 	return text.String()
+}
+
+// describeActivity returns "" for an active lab that was not missing.
+func describeActivity(lab certificate.LabActivity) string {
+	switch {
+	case lab.State() != certificate.Active:
+		return string(lab.State())
+	case lab.MissingRounds > 0:
+		return fmt.Sprintf("missing for %d rounds", lab.MissingRounds)
+	}
+	return ""
 }
 
 type rosterProposeCommand struct {

@@ -45,6 +45,9 @@ func formatStatus(status api.Status) string {
 	addRow("version", strings.TrimSpace(fmt.Sprintf("%s (protocol %d)", status.Version, status.ProtocolVersion)))
 	if status.Membership == node.Member {
 		addRow("weight", fmt.Sprintf("%d of %d", status.Weight, status.TotalWeight))
+		if status.ActiveWeight < status.TotalWeight {
+			addRow("activity", fmt.Sprintf("%s; the active labs have a weight of %d, and a step needs %d", cmp.Or(status.Activity, "no weight"), status.ActiveWeight, status.RequiredWeight))
+		}
 	}
 	isEnded := status.Phase == string(node.PhaseEnded)
 	if isEnded {

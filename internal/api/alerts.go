@@ -94,7 +94,7 @@ func listAlerts(status Status, config *genesis.Config) []string {
 			"It halves after %d rounds without that. `jinhollow roster propose --set round_period=%v` keeps it.",
 			period, config.Settings.Period(), certificate.PeriodCooldownRounds, period)
 	}
-	return append(alerts, listOutcomeAlerts(status)...)
+	return append(append(alerts, listOutcomeAlerts(status)...), listActivityAlerts(status, config)...)
 }
 
 func describeVersions(status Status) string {

@@ -37,10 +37,11 @@ type proposalRequest struct {
 }
 
 func (s *Server) describeChange(change certificate.Change) Proposal {
-	config := s.node.GetConfig()
+	round := s.node.GetRoundContext()
+	config := round.Config
 	proposal := Proposal{Digest: change.Digest(config.NetworkID), Amendment: change.Amendment, Quorum: config.Quorum()}
 	if next, err := config.Preview(change.Amendment); err == nil {
-		proposal.Warnings = next.ListWarnings()
+		proposal.Warnings = append(next.ListWarnings(), listActivityWarnings(round.Activity, config, next)...)
 	}
 	for _, approval := range change.Approvals.Signatures {
 		proposal.Approvers = append(proposal.Approvers, approval.Signer)

@@ -155,13 +155,13 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 			round = max(record.Config.FirstRound, 1)
 			continue
 		}
-		table := record.Decision.Table
+		table, activity := record.Decision.Table, record.Decision.Statement.Activity
 		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(n, record)
 		isComplete = isComplete && !strings.Contains(reason, unknownOutcomeText)
 		rounds = append(rounds, RecentRound{
 			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
-			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
-			RejectedCount: table.Count(certificate.Rejected), isOverloaded: table.IsOverloaded(record.Config),
+			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config, activity),
+			RejectedCount: table.Count(certificate.Rejected), isOverloaded: table.IsOverloaded(record.Config, activity),
 			ModelMoved: reason == "" && record.Model != nil, UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
 		if round == status.FinalizedRound {
@@ -180,19 +180,20 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 
 // explainUnmovedModel returns why the updates of a round did not move the model, or "" if they did or still may.
 func explainUnmovedModel(n *node.Node, record node.RoundRecord) string {
-	config, table := record.Config, record.Decision.Table
-	acceptedCount, requiredCount := len(table.Accepted()), model.GetMinUpdateCount(config)
+	config, table, activity := record.Config, record.Decision.Table, record.Decision.Statement.Activity
+	acceptedCount, acceptedWeight := activity.CountEntries(config, table, certificate.Accept)
+	movesModel, requiredCount, requiredWeight := model.MovesModel(config, activity, table), model.GetMinUpdateCount(config, activity), model.GetMinWeight(config, activity)
 	switch next := record.Decision.NextConfig(config); {
 	case next != config && next.Rollback != nil:
 		return describeRollback(n.GetLedgerHistory(), record.Decision.Statement.Round, next.Rollback)
 	case config.Settings.State == genesis.Paused:
 		return "the run was paused"
-	case !model.MovesModel(config, table) && acceptedCount < requiredCount:
+	case !movesModel && acceptedCount < requiredCount:
 		return fmt.Sprintf("it accepted %d of the %d updates required", acceptedCount, requiredCount)
-	case !model.MovesModel(config, table) && model.SumAcceptedWeight(config, table) >= model.GetMinWeight(config):
+	case !movesModel && acceptedWeight >= requiredWeight:
 		return fmt.Sprintf("its %d accepted updates are too few", acceptedCount)
-	case !model.MovesModel(config, table):
-		return fmt.Sprintf("its %d accepted updates have a weight of %d, and %d is required", acceptedCount, model.SumAcceptedWeight(config, table), model.GetMinWeight(config))
+	case !movesModel:
+		return fmt.Sprintf("its %d accepted updates have a weight of %d, and %d is required", acceptedCount, acceptedWeight, requiredWeight)
 	case record.Model != nil && record.Model.Statement.AggregateRoot.IsZero():
 		return "the full nodes skipped its aggregate"
 	}

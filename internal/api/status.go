@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
@@ -76,7 +77,10 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	if status.Membership == node.Removed && s.node.MayBeCatchingUp(isRefusedByFullNodes(status.DialErrors, s.node.GetPeerConfig())) {
 		status.Membership, status.Participant = node.Joining, nil // Trainers exit on node.Removed.
 	}
-	config := s.node.GetConfig()
+	round := s.node.GetRoundContext()
+	config := round.Config
+	status.activity = round.Activity
+	status.ActiveWeight, status.RequiredWeight = round.Activity.SumWeight(config, certificate.Active), model.GetMinWeight(config, round.Activity)
 	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
 	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)
 	status.peerConfig = s.node.GetPeerConfig()
@@ -89,6 +93,9 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 		return status
 	}
 	status.Weight, status.KeyRefused = config.Weight(*status.Participant), s.keyRefusal.observeStatus(status, status.peerConfig, time.Now())
+	if status.Weight > 0 {
+		status.Activity = round.Activity.Get(*status.Participant).State()
+	}
 	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.waitForRate(ctx) == nil {
 		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
 	}
@@ -178,7 +185,9 @@ func (c *Client) GetConfirmedStatus(ctx context.Context) (status Status, err err
 }
 
 func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
-	network := DescribeNetwork(s.node.GetConfig())
+	round := s.node.GetRoundContext()
+	network := DescribeNetwork(round.Config)
+	network.Activity = round.Activity
 	network.RoundPeriodSeconds = s.node.GetStatus().Period.Seconds()
 	network.Addresses = map[genesis.Participant]string{}
 	for participant := range genesis.Participant(len(network.Members)) {
@@ -201,6 +210,7 @@ func DescribeNetwork(config *genesis.Config) Network {
 		Members:            config.Members,
 	}
 	network.Settings.FragmentCount, network.Settings.ResultBits = config.Settings.GetFragmentCount(), config.Settings.GetResultBits()
+	network.Settings.MinActiveWeight = config.Settings.GetMinActiveWeight()
 	for _, fragment := range config.Fragments() {
 		var rows []TensorRows
 		for index, tensor := range fragment.Tensors {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/node"
@@ -96,9 +97,14 @@ type Status struct {
 	Version         string                  `json:"version,omitempty"`
 	ProtocolVersion int                     `json:"protocol_version"`
 	// Weight is this lab's in the roster, and 0 unless it is a member.
-	Weight       int              `json:"weight"`
-	TotalWeight  int              `json:"total_weight"`
-	LastRollback *ledger.Rollback `json:"last_rollback,omitempty"`
+	Weight      int `json:"weight"`
+	TotalWeight int `json:"total_weight"`
+	// Activity is this lab's state in Round, and empty if it has no weight. ActiveWeight is that of the active labs, and
+	// RequiredWeight the accepted weight that moves the model.
+	Activity       certificate.LabState `json:"activity,omitempty"`
+	ActiveWeight   int                  `json:"active_weight"`
+	RequiredWeight int                  `json:"required_weight"`
+	LastRollback   *ledger.Rollback     `json:"last_rollback,omitempty"`
 	// LastRollbackUnknown is true if the archive was unreadable or too slow, so that LastRollback may be missing or outdated.
 	LastRollbackUnknown bool           `json:"last_rollback_unknown,omitempty"`
 	Proposals           ProposalCounts `json:"proposals"`
@@ -107,6 +113,8 @@ type Status struct {
 
 	// cancelledRollback is a recent one on which the labs agreed, and whose round the full nodes skipped.
 	cancelledRollback *ledger.Rollback
+	// activity is that of all labs.
+	activity certificate.Activity
 	// period is RoundPeriodSeconds.
 	period time.Duration
 	// lastRunningRound is the last decided round that was not paused.
@@ -144,6 +152,8 @@ type Network struct {
 	Settings           genesis.Settings `json:"settings"`
 	Model              genesis.Model    `json:"model"`
 	Members            []genesis.Member `json:"members"`
+	// Activity lists the labs that are joining or inactive, or were missing in the last round.
+	Activity certificate.Activity `json:"activity"`
 	// Fragments lists the rows of each fragment, in the order of its parameter vector.
 	Fragments [][]TensorRows `json:"fragments"`
 	// Addresses holds the addresses at which the node dials members, where they differ from the roster's.

@@ -79,6 +79,18 @@ func (c *Chain) Close() error {
 // GetHead returns the current end of the chain.
 func (c *Chain) GetHead() *Head { return c.head.Load() }
 
+// GetActivity returns the activity with which a round up to the one in progress starts.
+func (c *Chain) GetActivity(round uint64) (certificate.Activity, error) {
+	head := c.GetHead()
+	if round == head.CertifiedRound+1 {
+		return head.Activity, nil
+	} else if round <= 1 {
+		return "", nil
+	}
+	previous, err := c.GetArchive().GetDecision(round - 1)
+	return previous.Statement.Activity.Advance(head.GetConfig(round-1), head.GetConfig(round)), err
+}
+
 // GetArchive returns the stored certificates and evidence. Only the Chain
 // may add certificates to it.
 func (c *Chain) GetArchive() *store.Archive { return c.archive.Load() }

@@ -16,11 +16,12 @@ type Head struct {
 	CertifiedRound uint64
 	PreviousDigest signing.Hash
 	ModelHash      signing.Hash
-	// Config, Seed, Bans and PeriodState are in force in round CertifiedRound+1.
+	// Config, Seed, Bans, PeriodState and Activity are in force in round CertifiedRound+1.
 	Config      *genesis.Config
 	Seed        signing.Hash
 	Bans        certificate.Bans
 	PeriodState certificate.PeriodState
+	Activity    certificate.Activity
 	// Decision is that of round CertifiedRound+1, or nil.
 	Decision *certificate.Decision
 	// FirstDamagedRound, if not 0, is a certified round whose certificates the archive has lost.
@@ -44,6 +45,7 @@ func (h *Head) GetDecidedRound() uint64 {
 func (h *Head) GetRoundContext() certificate.RoundContext {
 	return certificate.RoundContext{
 		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans, PeriodState: h.PeriodState,
+		Activity: h.Activity,
 	}
 }
 
@@ -70,7 +72,7 @@ func newHead(context certificate.RoundContext, modelHash signing.Hash, configs [
 	}
 	return &Head{
 		CertifiedRound: context.Round - 1, PreviousDigest: context.PreviousDigest, ModelHash: modelHash,
-		Config: context.Config, Seed: context.Seed, Bans: context.Bans, PeriodState: context.PeriodState, configs: configs,
+		Config: context.Config, Seed: context.Seed, Bans: context.Bans, PeriodState: context.PeriodState, Activity: context.Activity, configs: configs,
 	}
 }
 

@@ -52,6 +52,7 @@ func loadLastCertifiedHead(fileSystem store.FS, archive *store.Archive, genesisC
 	}
 	head.CertifiedRound, head.ModelHash = round, model.Statement.ModelHash
 	head.PreviousDigest, head.Seed, head.PeriodState = statement.Digest(), statement.GetNextSeed(), statement.NextPeriodState.Value
+	head.Activity = statement.Activity.Advance(head.GetConfig(round), head.Config)
 	return head, nil
 }
 

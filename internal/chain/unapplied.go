@@ -95,7 +95,7 @@ func (c *Chain) isMigratedInitialModel(head *Head) bool {
 	archive := c.GetArchive()
 	if first, err := archive.GetModel(1); err == nil && first.Statement.ModelHash == head.ModelHash {
 		decision, err := archive.GetDecision(1)
-		return err == nil && (first.Statement.AggregateRoot.IsZero() || !model.MovesModel(head.GetConfig(1), decision.Table))
+		return err == nil && (first.Statement.AggregateRoot.IsZero() || !model.MovesModel(head.GetConfig(1), decision.Statement.Activity, decision.Table))
 	}
 	return slices.ContainsFunc(head.configs, func(config *genesis.Config) bool {
 		if config.Rollback == nil || config.Rollback.ModelHash != config.Model.InitialHash {

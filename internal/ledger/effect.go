@@ -110,7 +110,7 @@ func NewEffect(config *genesis.Config, document certificate.RoundDocument, rollb
 	}
 	isApplied := document.AggregateRoot != nil && !document.AggregateRoot.IsZero()
 	return Effect{
-		ModelMoved: model.MovesModel(config, table) && isApplied,
+		ModelMoved: model.MovesModel(config, document.Activity, table) && isApplied,
 		Undone:     rollbacks.FindUndoing(document.Round) != nil, Paused: config.Settings.State == genesis.Paused,
 	}
 }

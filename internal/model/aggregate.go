@@ -76,7 +76,7 @@ type stripeJob struct {
 // after clipping each piece and each block to norms that faulty labs cannot raise. standings are those of the previous round. It
 // reads each piece's trailer, then the rest once, in tiles and on all cores. The
 // result depends on neither the order of pieces nor the number of cores. If
-// the pieces do not move the model, it reads none.
+// the pieces do not move the model, it reads none. It ignores those of joining labs.
 func (r Rules) AggregateStripe(stripe int, pieces []Piece, standings certificate.Standings) ([]byte, error) {
 	if len(pieces) > MaxUpdateCount {
 		return nil, fmt.Errorf("aggregate of %d updates exceeds the limit of %d", len(pieces), MaxUpdateCount)
@@ -84,7 +84,8 @@ func (r Rules) AggregateStripe(stripe int, pieces []Piece, standings certificate
 	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
 		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version %d", len(pieces), r.ProtocolVersion)
 	}
-	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.Roster.getMaxFaultyWeight(), result: make([]byte, r.GetResultSize(stripe))}
+	pieces = slices.DeleteFunc(slices.Clone(pieces), func(piece Piece) bool { return r.Roster[piece.Participant] == 0 })
+	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.getThresholds().MaxFaultyWeight(), result: make([]byte, r.GetResultSize(stripe))}
 	for _, piece := range pieces {
 		job.weights = append(job.weights, r.Roster[piece.Participant])
 	}
@@ -110,8 +111,8 @@ func (j *stripeJob) getReferenceRank() int { return j.acceptedWeight - 1 - j.fau
 func (j *stripeJob) computeGain(masses []uint64) uint32 {
 	gain := j.limitGain(j.computeDilutionGain(masses))
 	gain = gain * uint64(j.divisor) << shareBits / j.shareSum
-	if !j.Roster.isFullStep(len(j.pieces), j.acceptedWeight) {
-		gain = gain * uint64(j.acceptedWeight) / uint64(weighted.Sum(j.Roster))
+	if thresholds := j.getThresholds(); !thresholds.IsFullStep(len(j.pieces), j.acceptedWeight) {
+		gain = gain * uint64(j.acceptedWeight) / uint64(thresholds.Weight)
 	}
 	return uint32(gain)
 }
@@ -132,7 +133,7 @@ func (j *stripeJob) computeDilutionGain(masses []uint64) uint64 {
 			effectiveWeight += uint64(j.meanWeights[index]) * (2 * unitGain * mass / expected)
 		}
 	}
-	minWeight := min(max(j.acceptedWeight-j.faultyWeight, j.Roster.getFullStepWeight(), minFullStepUpdates), j.acceptedWeight)
+	minWeight := min(max(j.acceptedWeight-j.faultyWeight, j.getThresholds().FullStepWeight(), certificate.MinFullStepUpdates), j.acceptedWeight)
 	return min(totalWeight*unitGain*unitGain/max(effectiveWeight, 1), uint64(j.acceptedWeight)*unitGain/uint64(minWeight))
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
@@ -96,7 +97,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 			})
 		}
 	}
-	if len(c.changes) < minFullStepUpdates {
+	if len(c.changes) < certificate.MinFullStepUpdates {
 		return comparison{}
 	}
 	peers := c.drawPeers()

@@ -92,10 +92,9 @@ func (t scoreTable) sortPresent(roster Roster) (_ weighted.Values[int], totalWei
 // computeFactors returns a factor for each lab's reputation, in units of 1/FullReputation. They are all full while the
 // weighted mean score reaches a target that two thirds of the weight reach, so a minority with other data keeps its
 // share. Otherwise they fall with each lab's deficit, just enough for the mean to reach the target.
-func (t scoreTable) computeFactors(roster Roster) []int {
+func (t scoreTable) computeFactors(roster Roster, faultyWeight int) []int {
 	var target int
 	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
-		faultyWeight := roster.getMaxFaultyWeight()
 		target = min(2*sorted.Select(totalWeight/2)/3, sorted.Select(max(min(faultyWeight, totalWeight-1-faultyWeight), 0)))
 	}
 	factors := make([]int, len(t))
@@ -123,7 +122,7 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 		bounds[kind] = j.combineScores(codec.ScoreKind(kind))
 		j.scores[kind] = bounds[kind].median
 	}
-	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster), j.computeHarms(bounds)
+	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster, j.faultyWeight), j.computeHarms(bounds)
 	for participant := range j.Roster {
 		standing := previous.Get(genesis.Participant(participant))
 		if harms[participant] < 0 {

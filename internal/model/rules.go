@@ -10,10 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
-// minFullStepUpdates keeps one of equal labs from supplying half of a step.
-const minFullStepUpdates = 3
-
-// Roster holds the weight of each member, by participant. That of a removed member is 0.
+// Roster holds the weight of each member, by participant. That of a removed or joining member is 0.
 type Roster []int
 
 // NewRoster returns the weights of config's members.
@@ -33,24 +30,13 @@ func (r Roster) countLabs() (count int) {
 	return count
 }
 
-// GetMaxFaultyWeight returns the largest weight that is below a third of totalWeight.
-func GetMaxFaultyWeight(totalWeight int) int { return (totalWeight - 1) / 3 }
-
-func (r Roster) getMaxFaultyWeight() int { return GetMaxFaultyWeight(weighted.Sum(r)) }
-
-// getFullStepWeight returns half of the weight, of which more than a third is honest.
-func (r Roster) getFullStepWeight() int { return (weighted.Sum(r) + 1) / 2 }
-
-// isFullStep reports whether updateCount accepted updates with a total of acceptedWeight move the model by a whole step.
-func (r Roster) isFullStep(updateCount, acceptedWeight int) bool {
-	return acceptedWeight >= r.getFullStepWeight() && updateCount >= min(minFullStepUpdates, r.countLabs())
-}
-
 // Rules holds what the aggregate takes from a config. It is immutable.
 type Rules struct {
 	Layout          codec.Layout
 	ProtocolVersion int
 	Roster          Roster
+	// InactiveWeight is the part of Roster's weight that the thresholds omit.
+	InactiveWeight int
 	// ResultBits is genesis.Settings.ResultBits.
 	ResultBits int
 	// ScaledStep is genesis.Settings.ScaledStep.
@@ -61,7 +47,7 @@ type Rules struct {
 	IgnoresScores bool
 }
 
-// NewRules returns the Rules of a round that config governs.
+// NewRules returns the Rules of a round that config governs, and in which every lab is active. No size depends on the activity.
 func NewRules(config *genesis.Config, round uint64, stripeCount int) Rules {
 	rules := newRulesWithoutLayout(config)
 	rules.Layout = codec.NewConfigLayout(config, round, stripeCount)
@@ -77,42 +63,47 @@ func newRulesWithoutLayout(config *genesis.Config) Rules {
 	}
 }
 
-// movesModel reports whether the updates take an outer step. Even a scaled one needs an honest lab, which bounds its size.
+// WithActivity returns r for a round that config governs, and whose activity after its table is activity.
+func (r Rules) WithActivity(config *genesis.Config, activity certificate.Activity) Rules {
+	r.Roster = make(Roster, len(config.Members))
+	for participant := range r.Roster {
+		r.Roster[participant] = activity.Weight(config, genesis.Participant(participant))
+	}
+	r.InactiveWeight = weighted.Sum(r.Roster) - activity.Thresholds(config).Weight
+	return r
+}
+
+func (r Rules) getThresholds() certificate.Thresholds {
+	return certificate.Thresholds{Weight: weighted.Sum(r.Roster) - r.InactiveWeight, LabCount: r.Roster.countLabs(), ScaledStep: r.ScaledStep}
+}
+
 func (r Rules) movesModel(updateCount, acceptedWeight int) bool {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
 		return updateCount >= legacy.MinUpdateCount
 	}
-	return r.Roster.isFullStep(updateCount, acceptedWeight) || (r.ScaledStep && acceptedWeight > r.Roster.getMaxFaultyWeight())
+	return r.getThresholds().MovesModel(updateCount, acceptedWeight)
 }
 
-// MovesModel reports whether the round that config governs and table decides takes an outer step.
-func MovesModel(config *genesis.Config, table certificate.Table) bool {
-	return newRulesWithoutLayout(config).movesModel(countEntries(table, certificate.Accept), SumAcceptedWeight(config, table))
-}
-
-// SumAcceptedWeight returns the weight of the labs whose updates table accepts.
-func SumAcceptedWeight(config *genesis.Config, table certificate.Table) (weight int) {
-	for _, participant := range table.Accepted() {
-		weight += config.Weight(participant)
-	}
-	return weight
+// MovesModel reports whether the round that config governs and table decides takes an outer step. activity is that of its statement.
+func MovesModel(config *genesis.Config, activity certificate.Activity, table certificate.Table) bool {
+	return newRulesWithoutLayout(config).WithActivity(config, activity).movesModel(activity.CountEntries(config, table, certificate.Accept))
 }
 
 // GetMinWeight returns the least weight of the accepted updates of a round that moves the model.
-func GetMinWeight(config *genesis.Config) int {
-	rules := newRulesWithoutLayout(config)
+func GetMinWeight(config *genesis.Config, activity certificate.Activity) int {
+	thresholds := activity.Thresholds(config)
 	if !config.Settings.Has(genesis.RuleClippedMean) {
 		return legacy.MinUpdateCount
 	}
-	if rules.ScaledStep {
-		return rules.Roster.getMaxFaultyWeight() + 1
+	if thresholds.ScaledStep {
+		return thresholds.MaxFaultyWeight() + 1
 	}
-	return rules.Roster.getFullStepWeight()
+	return thresholds.FullStepWeight()
 }
 
 // GetMinUpdateCount returns the smallest number of accepted updates that can move the model: those of the heaviest labs.
-func GetMinUpdateCount(config *genesis.Config) (count int) {
-	rules := newRulesWithoutLayout(config)
+func GetMinUpdateCount(config *genesis.Config, activity certificate.Activity) (count int) {
+	rules := newRulesWithoutLayout(config).WithActivity(config, activity)
 	ascending := slices.Sorted(slices.Values(rules.Roster))
 	for weight := 0; !rules.movesModel(count, weight); count++ {
 		weight += ascending[len(ascending)-1-count]

@@ -86,12 +86,12 @@ func TestThreeUpdatesMoveAModelOfVersion1(t *testing.T) {
 	config := testnetwork.New(10, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = 1 }).Config
 	table := make(certificate.Table, 10)
 	for count := range 5 {
-		if movesModel := MovesModel(config, table); movesModel != (count >= 3) {
+		if movesModel := MovesModel(config, "", table); movesModel != (count >= 3) {
 			t.Errorf("MovesModel is %t with %d accepted updates", movesModel, count)
 		}
 		table[count].Kind = certificate.Accept
 	}
-	if count, weight := GetMinUpdateCount(config), GetMinWeight(config); count != 3 || weight != 3 {
+	if count, weight := GetMinUpdateCount(config, ""), GetMinWeight(config, ""); count != 3 || weight != 3 {
 		t.Errorf("the least update count is %d and the least weight %d, expected 3", count, weight)
 	}
 }

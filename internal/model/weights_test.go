@@ -42,8 +42,8 @@ func runWeightedRound(t *testing.T, config *genesis.Config, vectors ...[]float32
 	}
 	results := aggregateUpdates(rules, updates)
 	must(0, state.Apply(results, NewStep(config, table)))
-	if step = scaleValues(state.GetWeights(), -1); MovesModel(config, table) != (computeNorm(step) > 0) {
-		t.Fatalf("MovesModel is %v, but the step has norm %v", MovesModel(config, table), computeNorm(step))
+	if step = scaleValues(state.GetWeights(), -1); MovesModel(config, "", table) != (computeNorm(step) > 0) {
+		t.Fatalf("MovesModel is %v, but the step has norm %v", MovesModel(config, "", table), computeNorm(step))
 	}
 	return slices.Concat(results...), step
 }

@@ -171,7 +171,11 @@ func (s *Store) computeAndPostPart(job *aggregation.Computation, index int) {
 // computePart fails if a piece cannot be read. The source of the pieces then replaces it, or reports a disk failure.
 func (s *Store) computePart(job *aggregation.Computation, part aggregation.Blob) (*blob.Buffer, error) {
 	var data []byte
-	rules := newRules(job.Config, job.Round)
+	activity, err := s.options.Chain.GetActivity(job.Round)
+	if err != nil {
+		return nil, err
+	}
+	rules := newRules(job.Config, job.Round).WithActivity(job.Config, activity.ApplyTable(job.Config, job.Table))
 	for stripe := range getPartStripes(job.Config, int(part.Index)).All() {
 		var pieces []model.Piece
 		for _, participant := range job.Table.Accepted() {

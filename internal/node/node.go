@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/inbox"
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -96,6 +97,9 @@ func (n *Node) GetGenesis() *genesis.Config { return n.options.Genesis }
 
 // GetConfig returns the configuration of the first round without a certified model.
 func (n *Node) GetConfig() *genesis.Config { return n.chain.GetHead().Config }
+
+// GetRoundContext returns the certified state with which the round in progress has started.
+func (n *Node) GetRoundContext() certificate.RoundContext { return n.chain.GetHead().GetRoundContext() }
 
 // now returns the monotonic time since Start. The node never reads the wall clock for a protocol decision.
 func (n *Node) now() time.Duration { return time.Since(n.startTime) }

@@ -82,10 +82,11 @@ func (l *loop) updateTimeline(event Event, lastHeaderAt machine.Deadline) {
 	if !config.AcceptsUpdates() || timeline.Publish.IsZero() && (index == 0 || timeline.Cut.IsZero() && timeline.Deadline.IsZero()) {
 		timeline.SyncStart = time.Time{}
 	}
-	if config.AcceptsUpdates() && !model.MovesModel(config, table) {
+	if activity := event.Decision.Statement.Activity; config.AcceptsUpdates() && !model.MovesModel(config, activity, table) {
+		acceptedCount, acceptedWeight := activity.CountEntries(config, table, certificate.Accept)
 		n.logger.Warn("too few updates are accepted to move the model",
-			"round", event.Round, "accepted", len(table.Accepted()), "required", model.GetMinUpdateCount(config),
-			"accepted_weight", model.SumAcceptedWeight(config, table), "required_weight", model.GetMinWeight(config))
+			"round", event.Round, "accepted", acceptedCount, "required", model.GetMinUpdateCount(config, activity),
+			"accepted_weight", acceptedWeight, "required_weight", model.GetMinWeight(config, activity))
 	}
 }
 

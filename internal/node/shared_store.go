@@ -17,7 +17,8 @@ var _ catchup.BatchStore = sharedStore{}
 func convertHead(head *chain.Head) catchup.Head {
 	return catchup.Head{
 		CertifiedRound: head.CertifiedRound, PreviousDigest: head.PreviousDigest, ModelHash: head.ModelHash,
-		Config: head.Config, Seed: head.Seed, Bans: head.Bans, PeriodState: head.PeriodState, Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
+		Config: head.Config, Seed: head.Seed, Bans: head.Bans, PeriodState: head.PeriodState, Activity: head.Activity,
+		Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
 	}
 }
 

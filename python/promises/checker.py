@@ -11,6 +11,7 @@ CHECKS: list[Check] = [
     *(safety.check_certificates, safety.check_agreement, safety.check_durability, safety.check_publish_answers),
     *(safety.check_accepted_updates, safety.check_minority, safety.check_honest_labs, safety.check_reports),
     *(safety.check_ledger, safety.check_standings, safety.check_period, safety.check_amendments),
+    safety.check_activity,
     *(safety.check_downloads, safety.check_model_inputs),
     *(liveness.check_timely_updates, liveness.check_deadlines, liveness.check_finality),
     *(liveness.check_early_end, liveness.check_freshness, liveness.check_link_alerts),

@@ -139,6 +139,25 @@ class Record:
                 weights[member["participant"]] = member["weight"]
         return weights
 
+    def get_setting(self, number: int, key: str, default: Any) -> Any:
+        value = self.settings.get(key, default)
+        for agreed_round, amendment in sorted(self.amendments.items()):
+            value = amendment.get("settings", {}).get(key, value) if agreed_round < number else value
+        return value
+
+    def get_activity(self, node: int, number: int) -> Event:
+        """Return the certified activity in round `number`, which is empty for an active lab that is not missing."""
+        return next((a for a in self.documents.get(number, {}).get("activity", []) if a["participant"] == node), {})
+
+    def get_counted_weights(self, number: int) -> list[int]:
+        return [w * ("joining" not in self.get_activity(n, number)) for n, w in enumerate(self.get_weights(number))]
+
+    def get_threshold_weight(self, number: int) -> int:
+        weights = self.get_counted_weights(number)
+        active = sum(w for node, w in enumerate(weights) if "inactive" not in self.get_activity(node, number))
+        thousandths: int = round(1000 * self.get_setting(number, "min_active_weight", 1))
+        return max(active, (thousandths * sum(weights) + 999) // 1000)
+
     def get_standing(self, node: int, number: int) -> tuple[int, int]:
         """Return the certified reputation and harm after round `number`."""
         standings = self.documents.get(number, {}).get("standings", [])
@@ -185,8 +204,9 @@ class Record:
         return int(rollback["round"]) if rollback and not self.is_skipped(number) else None
 
     def takes_step(self, number: int) -> bool:
-        weights, accepted = self.get_weights(number), self.list_accepted(number)
-        has_weight = 2 * sum(weights[node] for node in accepted) >= sum(weights)
+        weights = self.get_counted_weights(number)
+        accepted = [node for node in self.list_accepted(number) if weights[node]]
+        has_weight = 2 * sum(weights[node] for node in accepted) >= self.get_threshold_weight(number)
         is_cancelled = self.is_skipped(number) or self.get_rollback_target(number) is not None
         return has_weight and len(accepted) >= min(3, sum(map(bool, weights))) and not is_cancelled
 

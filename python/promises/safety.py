@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from jinhollow_verify import InvalidDocumentError, parse_genesis, verify_document
+from jinhollow_verify.documents import encode_activity
 from jinhollow_verify.encoding import compute_hash, encode_prefix
 from promises.record import FULL_REPUTATION, WEIGHT_PREFIX_COUNT, Event, Record, Timeline, get_verdict
 from promises.updates import decode_values, quantize_values
@@ -39,7 +40,8 @@ def check_certificates(record: Record) -> Assertions:
 def compute_decision_digest(document: Event) -> bytes:
     prefix = encode_prefix("decision-v3", bytes.fromhex(document["network_id"])) + struct.pack(">Q", document["round"])
     hashes, period = bytes.fromhex("".join(document[key] for key in _STATEMENT_HASHES)), document["next_period_state"]
-    return compute_hash(prefix + hashes + bytes([period["exponent"], period["cooldown"]]))
+    activity = encode_activity(document, len(document["decisions"]))
+    return compute_hash(prefix + hashes + bytes([period["exponent"], period["cooldown"]]) + activity)
 
 
 def check_agreement(record: Record) -> Assertions:
@@ -56,7 +58,12 @@ def check_agreement(record: Record) -> Assertions:
         )
     for event in record.list_replies("round", "origin"):
         if document := record.documents.get(event["round"]):
-            keys = (*_STATEMENT_HASHES, "next_period_state", *_MODEL_KEYS * bool(event["body"].get("model_hash")))
+            keys = (
+                *_STATEMENT_HASHES,
+                "next_period_state",
+                "activity",
+                *_MODEL_KEYS * bool(event["body"].get("model_hash")),
+            )
             yield all(event["body"].get(key) == document.get(key) for key in keys), event
     for event in record.list_replies("status"):
         if record.has_model(number := event["body"]["finalized_round"]):
@@ -307,10 +314,10 @@ def check_standings(record: Record) -> Assertions:
 def check_period(record: Record) -> Assertions:
     """The period follows from the certified tables, and the status reports it."""
     for number in record.documents:
-        weights, shares = record.get_weights(number), Counter[str | None]()
+        weights, shares = record.get_counted_weights(number), Counter[str | None]()
         for node in record.nodes:
             shares[record.get_verdict(node, number)] += weights[node]
-        accepted, rejected, total = shares["accept"], shares["rejected"], sum(weights)
+        accepted, rejected, total = shares["accept"], shares["rejected"], record.get_threshold_weight(number)
         exponent, cooldown = record.get_period_state(number)
         is_overloaded = 2 * accepted < total <= min(2 * (accepted + rejected), 3 * rejected)
         record.tallies["overloaded rounds"] += is_overloaded
@@ -330,6 +337,26 @@ def check_period(record: Record) -> Assertions:
         if (status := event["body"])["phase"] == "open" and status["round"] in record.documents:
             period = record.get_period(status["round"])
             yield status["round_period_seconds"] == period and status["seconds_to_deadline"] <= period, event
+
+
+def check_activity(record: Record) -> Assertions:
+    """A lab is inactive only after 30 consecutive `missing` entries, and until its next accept."""
+    for number in sorted(record.documents):
+        if number > 1 and number - 1 not in record.documents:
+            continue
+        for node, weight in enumerate(record.get_weights(number)):
+            before, after = record.get_activity(node, number - 1), record.get_activity(node, number)
+            verdict, count = record.get_verdict(node, number), before.get("missing_rounds", 0)
+            is_inactive = bool(before.get("inactive")) or count == 30
+            if not weight:
+                expected = False, 0
+            elif record.get_setting(number, "state", "running") != "running":
+                expected = is_inactive, count % 30
+            else:
+                is_inactive &= verdict != "accept"
+                expected = is_inactive, count + 1 if verdict == "missing" and not is_inactive else 0
+            actual = after.get("inactive", False), after.get("missing_rounds", 0)
+            yield actual == expected, f"round {number} gives node {node} the activity {after}, expected {expected}"
 
 
 def check_amendments(record: Record) -> Assertions:

@@ -72,6 +72,9 @@ DOCTORINGS: dict[Check, Callable[[Record], None]] = {
     safety.check_period: lambda record: update_all(
         list_documents(record), next_period_state={"exponent": 1, "cooldown": 64}
     ),
+    safety.check_activity: lambda record: update_all(
+        list_documents(record), activity=[{"participant": NODE, "inactive": True}]
+    ),
     safety.check_amendments: lambda record: update_all(list_documents(record), amendment="unban = [1]"),
     safety.check_model_inputs: exclude_update,
     liveness.check_timely_updates: exclude_update,

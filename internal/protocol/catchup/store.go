@@ -42,11 +42,12 @@ type Head struct {
 	// is the digest of its decision, and ModelHash the hash of its model.
 	CertifiedRound            uint64
 	PreviousDigest, ModelHash signing.Hash
-	// Config, Seed, Bans and PeriodState are in force in round CertifiedRound+1. Decision is that round's, or nil.
+	// Config, Seed, Bans, PeriodState and Activity are in force in round CertifiedRound+1. Decision is that round's, or nil.
 	Config      *genesis.Config
 	Seed        signing.Hash
 	Bans        certificate.Bans
 	PeriodState certificate.PeriodState
+	Activity    certificate.Activity
 	Decision    *certificate.Decision
 	// FirstDamagedRound, if not 0, is a certified round whose certificates the Store has lost.
 	FirstDamagedRound uint64
@@ -56,6 +57,7 @@ type Head struct {
 func (h Head) GetRoundContext() certificate.RoundContext {
 	return certificate.RoundContext{
 		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans, PeriodState: h.PeriodState,
+		Activity: h.Activity,
 	}
 }
 

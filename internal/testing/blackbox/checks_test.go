@@ -24,6 +24,7 @@ type roundDocument struct {
 	BansDigest       hexBytes                           `json:"bans_digest"`
 	NextSeed         hexBytes                           `json:"next_seed"`
 	NextPeriodState  struct{ Exponent, Cooldown uint8 } `json:"next_period_state"`
+	Activity         []labActivity
 	Amendment        string
 	Decisions        []decision
 	Certificate      signatureList
@@ -109,7 +110,8 @@ func (c *checker) encodeStatement(round int, document roundDocument, current con
 		leaves = append(leaves, encodeFields(binary.BigEndian, uint32(participant), uint8(kind), entry.PayloadHash))
 	}
 	return current.encodeMessage("decision-v3", uint64(round), c.rounds[round-1].digest, computeMerkleRoot(leaves),
-		document.BansDigest, current.digest, next.digest, document.NextSeed, document.NextPeriodState.Exponent, document.NextPeriodState.Cooldown), next
+		document.BansDigest, current.digest, next.digest, document.NextSeed, document.NextPeriodState.Exponent, document.NextPeriodState.Cooldown,
+		encodeActivity(document.Activity)), next
 }
 
 // buildRounds recomputes every model from the bodies that the clients sent (promises 2 and 3).
@@ -147,12 +149,13 @@ func (c *checker) buildRounds() {
 				}
 			}
 		}
+		updates, countedCount := current.selectCounted(updates, round.Decisions)
 		round.change, _ = parseAmendment(round.Amendment) // encodeStatement reports the error.
 		if rollback := round.change.Rollback; rollback != nil {
 			model, round.aggregateRoot = c.rounds[rollback.Round].model, zeroHash
 		} else if model != nil {
 			var results [][]byte
-			model, results = model.applyRound(current, updates, len(round.Decisions))
+			model, results = model.applyRound(current, updates, countedCount)
 			round.aggregateRoot = current.computeAggregateRoot(e.round, results)
 		}
 		statement, next := c.encodeStatement(e.round, round.roundDocument, current)

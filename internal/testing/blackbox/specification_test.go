@@ -73,6 +73,7 @@ type member struct {
 	Full      bool
 	// firstTicketRound is 0 for a founder.
 	firstTicketRound int
+	isJoining        bool
 }
 
 type config struct {
@@ -117,9 +118,12 @@ func (c config) applyAmendment(round int, text string) (config, error) {
 	}
 	firstTicketRound := round + 1 + c.Settings.WarmupRounds
 	for index := range amendment.Add {
-		amendment.Add[index].firstTicketRound = firstTicketRound
+		amendment.Add[index].firstTicketRound, amendment.Add[index].isJoining = firstTicketRound, true
 	}
 	c.Members = slices.Concat(c.Members, amendment.Add)
+	if slices.ContainsFunc(amendment.Remove, func(participant int) bool { return !c.Members[participant].isJoining }) {
+		c.admitJoining()
+	}
 	for _, participant := range slices.Concat(amendment.Remove, amendment.Demote) {
 		c.Members[participant].Full = false
 	}
@@ -131,6 +135,42 @@ func (c config) applyAmendment(round int, text string) (config, error) {
 	}
 	c.digest = hashFields(c.encodeMessage("config", c.digest, uint64(round+1), uint32(len(text)), text))
 	return c, nil
+}
+
+func (c *config) admitJoining() {
+	c.Members = slices.Clone(c.Members)
+	for index := range c.Members {
+		c.Members[index].isJoining = false
+	}
+}
+
+// selectCounted admits the joining labs if decisions allow it. It returns the updates and the number of the labs that are not joining.
+func (c *config) selectCounted(updates []updateID, decisions []decision) (_ []updateID, labCount int) {
+	acceptedCount := len(slices.DeleteFunc(slices.Clone(decisions), func(entry decision) bool { return entry.Reason != "" }))
+	if acceptedCount >= 3 && 2*acceptedCount >= len(decisions) {
+		c.admitJoining()
+	}
+	for _, entry := range decisions {
+		if !c.Members[entry.Participant].isJoining {
+			labCount++
+		}
+	}
+	return slices.DeleteFunc(updates, func(id updateID) bool { return c.Members[id.lab].isJoining }), labCount
+}
+
+type labActivity struct {
+	Participant       int
+	Joining, Inactive bool
+	MissingRounds     uint8 `json:"missing_rounds"`
+}
+
+func encodeActivity(labs []labActivity) []byte {
+	var codes []byte
+	for _, lab := range labs {
+		code := lab.MissingRounds | map[bool]uint8{true: 32}[lab.Inactive] | map[bool]uint8{true: 64}[lab.Joining]
+		codes = append(append(codes, make([]byte, lab.Participant-len(codes))...), code)
+	}
+	return encodeFields(binary.BigEndian, uint32(len(codes)), codes)
 }
 
 func (c config) isSignedBy(participant int, message []byte, signature hexBytes) bool {

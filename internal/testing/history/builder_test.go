@@ -61,16 +61,18 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 		r.add(Entry{Time: 2, Kind: KindStart, Node: node})
 	}
 	model, previousDigest, bans := reference.NewFragmented(r.Config.Fragments(), r.weights), r.Config.NetworkID, certificate.Bans(nil)
+	var activity certificate.Activity
 	for round := uint64(1); round <= testRoundCount; round++ {
 		table, input := r.addPublishes(round, edits)
 		if edits.editInput != nil {
 			edits.editInput(&input)
 		}
 		model.Apply(round, input)
-		context := certificate.RoundContext{Config: r.Config, Round: round, PreviousDigest: previousDigest, Bans: bans}
+		context := certificate.RoundContext{Config: r.Config, Round: round, PreviousDigest: previousDigest, Bans: bans, Activity: activity}
 		decision := context.NewDecision(table, "", signing.Hash{})
 		decision.Certificate = r.Certify(decision.Statement.Message())
 		r.addOutcome(decision, genesis.NewFragmentHashes(model.ListHashes()...))
+		activity = context.Advance(decision).Activity
 		if bans = context.Advance(decision).Bans; !edits.isUnchained {
 			previousDigest = decision.Statement.Digest()
 		}

@@ -21,8 +21,9 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 		return 0, nil
 	}
 	var model *reference.FragmentedModel
+	var activity reference.Activity
 	for number := uint64(1); number <= h.getLastRound(); number++ {
-		input, isComplete, err := h.collectInput(number)
+		input, isComplete, err := h.collectInput(number, &activity)
 		if err != nil {
 			return number - 1, []Violation{{PromiseEqualModels, number, err.Error()}}
 		}
@@ -48,14 +49,24 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 	return h.getLastRound(), nil
 }
 
-func (h *History) collectInput(number uint64) (input reference.Round, isComplete bool, err error) {
+func (h *History) collectInput(number uint64, activity *reference.Activity) (input reference.Round, isComplete bool, err error) {
 	round, config := h.getRound(number), h.GetConfig(number)
 	if round.document == nil || round.document.ModelHash == nil {
 		return input, false, nil
 	}
-	input = reference.NewRound(config, availability.GetStripeCount(config))
+	reasons := slices.Repeat([]string{certificate.Missing.String()}, len(config.Members))
 	for _, decision := range round.document.Decisions {
-		if decision.Outcome != certificate.OutcomeAccept {
+		reasons[decision.Participant] = decision.Reason
+	}
+	input = activity.ApplyTable(config, availability.GetStripeCount(config), reasons)
+	for participant, expected := range activity.Labs {
+		certified := round.document.Activity.Get(genesis.Participant(participant))
+		if expected != (reference.Lab{IsJoining: certified.IsJoining, IsInactive: certified.IsInactive, MissingRounds: int(certified.MissingRounds)}) {
+			return input, false, fmt.Errorf("the certified activity is %+v, but the tables give %+v", certified, expected)
+		}
+	}
+	for _, decision := range round.document.Decisions {
+		if decision.Outcome != certificate.OutcomeAccept || input.Weights[decision.Participant] == 0 {
 			continue
 		}
 		steps := round.nodes[int(decision.Participant)]

@@ -33,9 +33,11 @@ type Round struct {
 	// Settings has protocol version 5.
 	Settings    genesis.Settings
 	StripeCount int
-	// Weights holds each member's weight, which is 0 for a removed one.
+	// Weights holds each member's weight, which is 0 for a removed or joining one.
 	Weights []int
-	Updates []Update
+	// InactiveWeight is the part of their sum that the thresholds omit.
+	InactiveWeight int
+	Updates        []Update
 	// standings are those that the stripe at hand gives.
 	standings []Standing
 }
@@ -47,7 +49,7 @@ type Update struct {
 	Pieces [][]byte
 }
 
-// NewRound returns a Round without updates.
+// NewRound returns a Round without updates, in which every lab is active.
 func NewRound(config *genesis.Config, stripeCount int) Round {
 	round := Round{Settings: config.Settings, StripeCount: stripeCount}
 	for participant := range config.Members {
@@ -94,19 +96,21 @@ func (r Round) sumTotalWeight() (sum int64) {
 	for _, weight := range r.Weights {
 		sum += int64(weight)
 	}
-	return sum
+	return sum - int64(r.InactiveWeight)
 }
 
 func (r Round) getFaultyWeight() int64 { return (r.sumTotalWeight() - 1) / 3 }
 
-func (r Round) isFullStep() bool {
+func (r Round) isFullStep(updateCount int, acceptedWeight int64) bool {
 	labCount := len(slices.DeleteFunc(slices.Clone(r.Weights), func(weight int) bool { return weight == 0 }))
-	return len(r.Updates) >= min(3, labCount) && 2*r.sumAcceptedWeight() >= r.sumTotalWeight()
+	return updateCount >= min(3, labCount) && 2*acceptedWeight >= r.sumTotalWeight()
 }
 
-func (r Round) movesModel() bool {
-	return r.isFullStep() || (r.Settings.ScaledStep && r.sumAcceptedWeight() > r.getFaultyWeight())
+func (r Round) isStep(updateCount int, acceptedWeight int64) bool {
+	return r.isFullStep(updateCount, acceptedWeight) || (r.Settings.ScaledStep && acceptedWeight > r.getFaultyWeight())
 }
+
+func (r Round) movesModel() bool { return r.isStep(len(r.Updates), r.sumAcceptedWeight()) }
 
 func (r Round) getGroupBytes() int { return 8 + 64*r.Settings.UpdateBits }
 
@@ -228,7 +232,7 @@ func (m *Model) aggregateStripe(round Round, stripe int) ([]byte, []Standing) {
 		}
 		_, shareSum := round.listShares()
 		gain := int64(uint64(computeBaseGain(round, masses))*uint64(min(sizeSum, maxSizeSum))/uint64(sizeSum)) * computeDivisor(shareSum) << 14 / shareSum
-		if !round.isFullStep() {
+		if !round.isFullStep(len(round.Updates), round.sumAcceptedWeight()) {
 			gain = gain * round.sumAcceptedWeight() / round.sumTotalWeight()
 		}
 		binary.LittleEndian.PutUint32(result[8:], uint32(gain))

@@ -21,6 +21,8 @@ _VERSION_2_HASHES = (*_VERSION_1_HASHES, "next_seed")
 _STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: _VERSION_2_HASHES, 3: _VERSION_2_HASHES}
 _STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2", 3: "decision-v3"}
 _PERIOD_LIMITS = {"exponent": 3, "cooldown": 64}
+_ACTIVITY_BITS = {"inactive": 32, "joining": 64}
+_INACTIVITY_ROUNDS = 30
 _MODEL_KEYS = ("model_hash", "aggregate_root", "model_certificate")
 _STANDING_FIELD_SIZES = {"participant": 2, "reputation": 1, "harm": 1}
 _ACCEPT_KIND = 2
@@ -69,14 +71,16 @@ def verify_transition(config: Config, transition: Any) -> Config:
     """Check a transition under `config`, and return the config that follows it."""
     check_keys(transition, "a transition", ["statement", "certificate"], ["amendment"])
     statement = transition["statement"]
-    check_keys(statement, "a transition's statement", _list_statement_keys(config))
+    check_keys(statement, "a transition's statement", _list_statement_keys(config, statement))
     _check_statement(config, statement, transition["certificate"])
     next_digest = bytes.fromhex(statement["next_config_digest"])
     return config.apply_amendment(transition.get("amendment", ""), statement["round"], next_digest)
 
 
-def _list_statement_keys(config: Config) -> tuple[str, ...]:
+def _list_statement_keys(config: Config, statement: Any) -> tuple[str, ...]:
     period_keys = ["next_period_state"] if config.format_version >= 3 else []
+    if config.format_version >= 3 and isinstance(statement, dict) and "activity" in statement:
+        period_keys.append("activity")
     return ("network_id", "round", *_STATEMENT_HASHES[config.format_version], *period_keys)
 
 
@@ -88,13 +92,31 @@ def _encode_period(period: Any) -> bytes:
     return encoded
 
 
+def encode_activity(statement: Any, member_count: int) -> bytes:
+    """Return the signed bytes of the statement's `activity`."""
+    codes = bytearray()
+    require(statement.get("activity") != [], "activity is empty")
+    for lab in check_list(statement.get("activity", []), "activity"):
+        check_keys(lab, "an element of activity", ["participant"], [*_ACTIVITY_BITS, "missing_rounds"])
+        participant = int.from_bytes(encode_integer(lab["participant"], "participant", 4), "big")
+        require(len(codes) <= participant < member_count, "activity does not list members in ascending order")
+        require(all(lab.get(key, True) is True for key in _ACTIVITY_BITS), "a flag of activity is not true")
+        code = encode_integer(lab.get("missing_rounds", 0), "missing_rounds", 1)[0]
+        is_valid_count = 0 < code <= _INACTIVITY_ROUNDS and "inactive" not in lab
+        require(is_valid_count or "missing_rounds" not in lab, f"missing_rounds of participant {participant} is {code}")
+        code += sum(bit for key, bit in _ACTIVITY_BITS.items() if key in lab)
+        require(code > 0, f"activity lists the initial state of participant {participant}")
+        codes += bytes(participant - len(codes)) + bytes([code])
+    return encode_integer(len(codes), "activity", 4) + codes
+
+
 def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
     """Return the decision digest."""
     message = encode_prefix(_STATEMENT_DOMAINS[config.format_version], config.network_id)
     message += encode_integer(statement["round"], "round", 8)
     message += b"".join(decode_hex(statement[key], key) for key in _STATEMENT_HASHES[config.format_version])
     if config.format_version >= 3:
-        message += _encode_period(statement["next_period_state"])
+        message += _encode_period(statement["next_period_state"]) + encode_activity(statement, len(config.members))
     require(statement["network_id"] == config.network_id.hex(), "network_id is not the genesis file's")
     require(statement["config_digest"] == config.digest.hex(), "config_digest is not the digest of the config")
     require(statement["round"] >= config.first_round, f"round is before the config's first round {config.first_round}")
@@ -143,7 +165,7 @@ def _check_fragment_hashes(config: Config, document: Any) -> None:
 
 
 def _check_round(config: Config, document: Any) -> str:
-    required_keys = [*_list_statement_keys(config), "decisions", "certificate", *_MODEL_KEYS]
+    required_keys = [*_list_statement_keys(config, document), "decisions", "certificate", *_MODEL_KEYS]
     check_keys(document, "the round document", required_keys, ["amendment", "fragment_hashes", "standings"])
     decisions = check_list(document["decisions"], "decisions")
     listed_leaves = [_encode_leaf(decision) for decision in decisions]
@@ -175,7 +197,7 @@ def _check_round(config: Config, document: Any) -> str:
 
 
 def _check_origin(config: Config, document: Any) -> str:
-    leaf = _encode_leaf(document, other_keys=(*_list_statement_keys(config), "proof", "certificate"))
+    leaf = _encode_leaf(document, other_keys=(*_list_statement_keys(config, document), "proof", "certificate"))
     participant = document["participant"]
     require(participant < len(config.members), f"participant {participant} is not a member")
     proof = [decode_hex(node, "an element of proof") for node in check_list(document["proof"], "proof")]

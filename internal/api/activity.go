@@ -1,0 +1,56 @@
+package api
+
+import (
+	"fmt"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+)
+
+// listActivityAlerts describes the labs that do not count in the step of the open round.
+func listActivityAlerts(status Status, config *genesis.Config) (alerts []string) {
+	if !config.AcceptsUpdates() {
+		return nil
+	}
+	activity := status.activity
+	if weight := activity.SumWeight(config, certificate.Joining); weight > 0 {
+		subject := fmt.Sprintf("Labs with a weight of %d are joining", weight)
+		if status.Activity == certificate.Joining {
+			subject += ", including this one"
+		}
+		alerts = append(alerts, fmt.Sprintf("%s. Their updates enter the model once a round accepts a weight of %d in all. Until then the earlier labs train alone.",
+			subject, model.GetMinWeight(config, activity.AdmitJoining(config))))
+	}
+	absentWeight := 0
+	for _, lab := range activity.List() {
+		if !lab.IsJoining {
+			absentWeight += config.Weight(lab.Participant)
+		}
+	}
+	rosterWeight := config.TotalWeight() - activity.SumWeight(config, certificate.Joining)
+	presentWeight, minWeight := rosterWeight-absentWeight, config.Settings.ComputeMinActiveWeight(rosterWeight)
+	if inactiveWeight := activity.SumWeight(config, certificate.Inactive); inactiveWeight > 0 && presentWeight > 0 && 2*presentWeight < minWeight {
+		alerts = append(alerts, fmt.Sprintf("Labs with a weight of %d of %d are inactive, which `jinhollow roster show` lists. For full steps without them, "+
+			"remove them by a vote, or use `jinhollow roster propose --set min_active_weight=%v`, which tolerates less faulty weight.",
+			inactiveWeight, rosterWeight, float64(max(1000*presentWeight/rosterWeight, 1))/1000))
+	}
+	return alerts
+}
+
+// listActivityWarnings says if the labs that publish under config could no longer move the model under next.
+func listActivityWarnings(activity certificate.Activity, config, next *genesis.Config) []string {
+	table := make(certificate.Table, len(next.Members))
+	for participant := range genesis.Participant(len(config.Members)) {
+		if lab := activity.Get(participant); min(config.Weight(participant), next.Weight(participant)) > 0 && !lab.IsInactive && lab.MissingRounds == 0 {
+			table[participant].Kind = certificate.Accept
+		}
+	}
+	nextActivity := activity.Advance(config, next).ApplyTable(next, table)
+	if !next.AcceptsUpdates() || model.MovesModel(next, nextActivity, table) {
+		return nil
+	}
+	count, weight := nextActivity.CountEntries(next, table, certificate.Accept)
+	return []string{fmt.Sprintf("the model will not move until more labs publish: a step will need %d updates and a weight of %d, and %d labs with a weight of %d publish now",
+		model.GetMinUpdateCount(next, nextActivity), model.GetMinWeight(next, nextActivity), count, weight)}
+}
