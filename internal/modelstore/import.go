@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -31,6 +32,7 @@ func (f *Files) importModel(kind Kind, config *genesis.Config, round uint64, fil
 	}
 	fill := func(files []store.File) error {
 		var writeError atomic.Pointer[error]
+		zeros := make([]byte, model.CheckpointChunkSize)
 		options := model.ImportOptions{ProtocolVersion: config.Settings.ProtocolVersion}
 		// The file of a larger model could fill the disk before its hash is known.
 		options.CountFragments = func(tensors []genesis.Tensor) (int, error) {
@@ -40,6 +42,9 @@ func (f *Files) importModel(kind Kind, config *genesis.Config, round uint64, fil
 			return len(names), nil
 		}
 		options.Tensors, options.Write = config.Model.Tensors, func(fragment int, chunk []byte, offset int64) error {
+			if bytes.Equal(chunk, zeros[:min(len(chunk), len(zeros))]) {
+				chunk, offset = chunk[len(chunk)-1:], offset+int64(len(chunk)-1) // The rest is a hole: a new run has no momentum.
+			}
 			_, err := files[fragment].WriteAt(chunk, offset)
 			if err != nil {
 				writeError.Store(&err)

@@ -21,14 +21,23 @@ type UpdateMetadata struct {
 // EncodeHeader returns the length field and the header of a float32 safetensors
 // file whose data section is the parameter vector.
 func EncodeHeader(tensors []genesis.Tensor, metadata UpdateMetadata) []byte {
+	return encodeHeader(tensors, "F32", 4, metadata)
+}
+
+// EncodeBfloat16Header is EncodeHeader for a vector of bfloat16 values, without metadata.
+func EncodeBfloat16Header(tensors []genesis.Tensor) []byte {
+	return encodeHeader(tensors, "BF16", 2, UpdateMetadata{})
+}
+
+func encodeHeader(tensors []genesis.Tensor, dataType string, valueBytes int64, metadata UpdateMetadata) []byte {
 	header, declared := fileHeader{}, declarations{}
 	var position int64
 	for _, tensor := range tensors {
 		if declared[tensor.Name] = tensor; !tensor.HasValues() {
 			continue
 		}
-		end := position + 4*int64(tensor.ElementCount())
-		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}}
+		end := position + valueBytes*int64(tensor.ElementCount())
+		header[tensor.Name] = tensorInfo{DType: dataType, Shape: tensor.Shape, DataOffsets: [2]int64{position, end}}
 		position = end
 	}
 	return header.encode(declared, metadata)

@@ -39,6 +39,8 @@ type Hooks struct {
 type Options struct {
 	Recipe      Recipe
 	Participant genesis.Participant
+	// Tensors, if not nil, replace the model of a synthetic recipe.
+	Tensors []genesis.Tensor
 	// LastRound is the last round in which to publish. Zero means no limit.
 	LastRound uint64
 	// ReportValidationLoss evaluates every downloaded model on the held-out set, after publishing.
@@ -117,6 +119,9 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 func newRunner(client *api.Client, options Options) *runner {
 	r := &runner{Options: options, client: client}
 	r.idleTimeout = cmp.Or(r.idleTimeout, defaultIdleTimeout)
+	if r.Tensors == nil {
+		r.Tensors = r.Recipe.ListTensors()
+	}
 	if r.Logger == nil {
 		r.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -131,7 +136,7 @@ func newRunner(client *api.Client, options Options) *runner {
 
 // setFragmentCount completes the runner once the node has given that count, which no vote changes.
 func (r *runner) setFragmentCount(count int) {
-	r.fragments, r.loadedHashes = genesis.Model{Tensors: r.Recipe.ListTensors()}.Partition(count), map[int]signing.Hash{}
+	r.fragments, r.loadedHashes = genesis.Model{Tensors: r.Tensors}.Partition(count), map[int]signing.Hash{}
 	if r.lab != nil {
 		r.model = NewLocalModel(r.lab, r.fragments)
 		r.produce = r.model.Train
@@ -344,7 +349,8 @@ func (r *runner) publishUpdate(ctx context.Context, round uint64, update *comput
 	ctx, timer := startIdleTimer(ctx, 2*r.idleTimeout) // The node encodes and stores the update before it responds.
 	defer timer.stop()
 	if r.produce == nil {
-		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(streamSyntheticUpdate(r.getFragmentRecipe(round), r.Participant, round))))
+		body := streamSyntheticUpdate(r.getFragmentRecipe(round), r.getFragment(round).Tensors, r.Participant, round)
+		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(body)))
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 const (
@@ -58,12 +58,9 @@ func (v *syntheticValues) Read(buffer []byte) (int, error) {
 	return filled, nil
 }
 
-// streamSyntheticUpdate returns the update as bfloat16 safetensors, in constant memory.
-func streamSyntheticUpdate(recipe Recipe, participant genesis.Participant, round uint64) io.Reader {
-	header := fmt.Sprintf(`{%q:{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`,
-		recipe.ListTensors()[0].Name, recipe.ParameterCount, bfloat16Size*recipe.ParameterCount)
-	prefix := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
-	return io.MultiReader(bytes.NewReader(prefix), newSyntheticValues(recipe, participant, round))
+// streamSyntheticUpdate returns the update of tensors, which have the recipe's parameter count, as bfloat16 safetensors, in constant memory.
+func streamSyntheticUpdate(recipe Recipe, tensors []genesis.Tensor, participant genesis.Participant, round uint64) io.Reader {
+	return io.MultiReader(bytes.NewReader(safetensors.EncodeBfloat16Header(tensors)), newSyntheticValues(recipe, participant, round))
 }
 
 // NewSyntheticProducer returns the values that the synthetic trainer streams, as a vector.

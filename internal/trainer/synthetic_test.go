@@ -11,7 +11,7 @@ import (
 func TestStreamedUpdateEqualsProducedUpdate(t *testing.T) {
 	for _, parameterCount := range []int{MinParameterCount, poolValues, poolValues + 2*windowValues + 7} {
 		recipe := Recipe{Kind: KindSynthetic, Seed: 1, ParameterCount: parameterCount}
-		_, streamed, err := safetensors.Read(streamSyntheticUpdate(recipe, 3, 5), recipe.ListTensors())
+		_, streamed, err := safetensors.Read(streamSyntheticUpdate(recipe, recipe.ListTensors(), 3, 5), recipe.ListTensors())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -26,8 +26,9 @@ func TestStreamedUpdateEqualsProducedUpdate(t *testing.T) {
 }
 
 func BenchmarkSyntheticUpdate40M(b *testing.B) {
+	recipe := Recipe{Kind: KindSynthetic, ParameterCount: 40_000_000}
 	for b.Loop() {
-		if _, err := io.Copy(io.Discard, streamSyntheticUpdate(Recipe{Kind: KindSynthetic, ParameterCount: 40_000_000}, 0, 1)); err != nil {
+		if _, err := io.Copy(io.Discard, streamSyntheticUpdate(recipe, recipe.ListTensors(), 0, 1)); err != nil {
 			b.Fatal(err)
 		}
 	}

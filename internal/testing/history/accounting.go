@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
-	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
 // The keys of RoundReport.HonestLabs. Every honest lab of a round is under exactly one. The first two are timely.
@@ -140,7 +139,7 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		}
 		return LabLost
 	}
-	isExternal := h.scenario.Model.Trainer == scenario.TrainerExternal
+	isExternal := h.scenario.HasExternalTrainer(index)
 	followsNode := schedule.IsAdvised && schedule.Delay == 0 || schedule.BeforeDeadline-schedule.Delay >= h.getSpreadTime()
 	weight := h.scenario.GetNodeSettings(index).Weight
 	isVoter := weight != nil && *weight == 0

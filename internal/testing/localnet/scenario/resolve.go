@@ -36,6 +36,11 @@ func (s *Scenario) IsEverFull(node int) bool {
 	})
 }
 
+// HasExternalTrainer reports whether a program outside the run publishes the updates of node.
+func (s *Scenario) HasExternalTrainer(node int) bool {
+	return s.Model.Trainer == TrainerExternal || s.Model.ExternalLabs != nil && s.Model.ExternalLabs.Contains(node)
+}
+
 // NodeSettings is the result of all link and host entries for one node.
 type NodeSettings struct {
 	UploadMbit   float64

@@ -50,8 +50,10 @@ const (
 type Model struct {
 	Parameters int    `toml:"parameters"`
 	Trainer    string `toml:"trainer"`
+	// ExternalLabs have an external trainer instead of Trainer. The simulator ignores it.
+	ExternalLabs *Set `toml:"external_labs"`
 	// InitialModel and Recipe are files that replace the built-in ones for an
-	// external trainer. They are relative to the scenario file.
+	// external or synthetic trainer. They are relative to the scenario file.
 	InitialModel string `toml:"file"`
 	Recipe       string `toml:"recipe"`
 }

@@ -70,7 +70,7 @@ func parseAmount(amount string, nodeCount int) (int, error) {
 
 // resolveSelections replaces each selection by its nodes.
 func (s *Scenario) resolveSelections() error {
-	var nodeSets []*Set
+	nodeSets := []*Set{s.Model.ExternalLabs}
 	var roundSets []Set
 	for index, entry := range s.Publishes {
 		nodeSets, roundSets = append(nodeSets, &s.Publishes[index].Nodes), append(roundSets, entry.Rounds)

@@ -23,12 +23,13 @@ func (s *Scenario) Validate() error {
 		s.Genesis.Validate(),
 		checkRange("model.parameters", &s.Model.Parameters, 1, genesis.MaxParameters),
 		checkChoice("model.trainer", s.Model.Trainer, TrainerBuiltin, TrainerSynthetic, TrainerExternal),
+		s.Model.ExternalLabs.checkBelow("model.external_labs", s.Labs),
 		checkRange("data.dirichlet_alpha", &s.Data.DirichletAlpha, 0, 1e9),
 		checkRange("data.size_sigma", &s.Data.SizeSigma, 0, 10),
 		checkRange("gossip.forced_event_rate", &s.Gossip.ForcedEventRate, 0, 1000),
 	}
-	if s.Model.Trainer != TrainerExternal && s.Model.InitialModel+s.Model.Recipe != "" {
-		problems = append(problems, errors.New(`model.file and model.recipe need model.trainer = "external"`))
+	if s.Model.Trainer == TrainerBuiltin && s.Model.InitialModel+s.Model.Recipe != "" {
+		problems = append(problems, errors.New(`model.file and model.recipe need model.trainer = "external" or "synthetic"`))
 	}
 	addProblems := func(table string, index int, entryProblems ...error) {
 		for _, err := range entryProblems {

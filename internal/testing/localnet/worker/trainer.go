@@ -48,7 +48,7 @@ func CheckScenario(s *scenario.Scenario) error {
 
 // runTrainer publishes the lab's updates through the node's HTTP API.
 func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
-	if w.scenario.Model.Trainer == scenario.TrainerExternal || (genesis.Resources{Weight: w.scenario.GetNodeSettings(w.Node).Weight}).GetWeight() == 0 {
+	if w.scenario.HasExternalTrainer(w.Node) || (genesis.Resources{Weight: w.scenario.GetNodeSettings(w.Node).Weight}).GetWeight() == 0 {
 		return nil
 	}
 	client, err := api.NewClient(api.ClientOptions{URL: apiURL, Token: w.token})
@@ -57,7 +57,8 @@ func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
 	}
 	defer client.Close()
 	options := trainer.Options{
-		Recipe: BuildRecipe(w.scenario), Participant: genesis.Participant(w.Node), LastRound: w.scenario.Rounds, Logger: w.logger,
+		Recipe: BuildRecipe(w.scenario), Tensors: w.genesis.Model.Tensors, Participant: genesis.Participant(w.Node),
+		LastRound: w.scenario.Rounds, Logger: w.logger,
 		ReportValidationLoss: w.Node == 0 && w.scenario.Model.Trainer == scenario.TrainerBuiltin,
 		Hooks:                trainer.Hooks{BeforePublish: w.waitForPublishTime, AfterPublish: w.reportRefusal},
 	}
