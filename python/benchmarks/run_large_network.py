@@ -90,6 +90,7 @@ def main() -> int:
     nodes_file.unlink(missing_ok=True)
     flags = [f"--scenario={shutil.copy(SCENARIO_FILE, options.directory)}", f"--directory={options.directory}"]
     command = [str(build_binary(options.directory)), "localnet", *flags, f"--scale={options.scale}"]
+    command.append("--stall-timeout=10m")  # The joining lab has no model for several rounds.
     with subprocess.Popen(command + localnet_arguments) as localnet:
         while not nodes_file.exists() and localnet.poll() is None:
             time.sleep(0.1)

@@ -94,10 +94,12 @@ func (l *launcher) buildCommand(n *localNode) []string {
 	return slices.Concat(l.WorkerCommand, []string{"--directory", l.Directory, "--index", strconv.Itoa(n.index)})
 }
 
+// startFounders also starts the added labs of a host without a founder, which has no other way to learn of the change.
 func (l *launcher) startFounders() {
+	hasFounder := l.localNodes[0].index < len(l.genesis.Members)
 	for _, n := range l.localNodes {
 		l.runLocked(func() {
-			if l.err == nil && l.isMember(n) {
+			if l.err == nil && (l.isMember(n) || !hasFounder) {
 				l.startProcess(n, &n.process)
 			}
 		})
