@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -16,6 +19,9 @@ import (
 
 // maxInitialMomentum excludes values from which a step could compute NaN, whose bits depend on the CPU.
 const maxInitialMomentum = 1 << 21
+
+// maxSplitterCallers is more goroutines than one reader can supply with values.
+const maxSplitterCallers = 8
 
 var errWrongModelHash = errors.New("the contents do not have the recorded model_hash")
 
@@ -104,27 +110,22 @@ func (o ImportOptions) partitionModel(tensors []genesis.Tensor, defaultCount int
 
 func (o ImportOptions) importSafetensors(reader io.Reader) (ImportedModel, error) {
 	var target *splitter
-	var encoded []byte
 	tensors, err := safetensors.ReadInto(reader, o.Tensors, func(tensors []genesis.Tensor) (func(int, []float32) error, error) {
 		fragments, err := o.partitionModel(tensors, 1)
 		if err != nil {
 			return nil, err
 		}
 		target = newSplitter(fragments, o.Write)
-		return func(start int, weights []float32) error {
-			encoded, _ = binary.Append(encoded[:0], binary.LittleEndian, weights) // It fails only for other types.
-			return target.addValues(encoded, 4*int64(start))
-		}, nil
+		return target.addWeights, nil
 	})
-	if target == nil {
+	if err == nil {
+		err = target.addZeroMomentum()
+	}
+	if err != nil {
 		return ImportedModel{}, err
 	}
-	zeros, sectionBytes := make([]byte, CheckpointChunkSize), 4*int64(target.parameterCount)
-	for offset := sectionBytes; err == nil && offset < 2*sectionBytes; offset += CheckpointChunkSize {
-		err = target.addValues(zeros[:min(CheckpointChunkSize, 2*sectionBytes-offset)], offset)
-	}
-	hashes, writeError := target.finish()
-	return ImportedModel{tensors, hashes, 2}, cmp.Or(err, writeError)
+	hashes, err := target.finish()
+	return ImportedModel{tensors, hashes, 2}, err
 }
 
 // importState keeps format version 1 if the run can start from it.
@@ -184,22 +185,30 @@ func (o ImportOptions) importCheckpoint(reader io.Reader, description checkpoint
 
 // splitValues gives each of splitters the rest of reader, which must be valid weights and momenta of parameterCount parameters.
 func splitValues(reader io.Reader, parameterCount int, splitters []*splitter) error {
-	buffer, size := make([]byte, CheckpointChunkSize), 8*int64(parameterCount)
-	for offset := int64(0); offset < size; offset += CheckpointChunkSize {
+	size := 8 * int64(parameterCount)
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxSplitterCallers))
+	for offset := int64(0); offset < size && ctx.Err() == nil; offset += CheckpointChunkSize {
+		buffer := chunkPool.Get().(*[CheckpointChunkSize]byte)
 		values := buffer[:min(CheckpointChunkSize, size-offset)]
 		if _, err := io.ReadFull(reader, values); err != nil {
-			return fmt.Errorf("read %d bytes of weights and momentum for %d parameters: %w", size, parameterCount, err)
+			return cmp.Or(group.Wait(), fmt.Errorf("read %d bytes of weights and momentum for %d parameters: %w", size, parameterCount, err))
 		}
-		if err := validateValues(values, int(offset/4), parameterCount); err != nil {
-			return err
-		}
-		for _, target := range splitters {
-			if err := target.addValues(values, offset); err != nil {
-				return err
+		group.Go(func() error {
+			defer chunkPool.Put(buffer)
+			err := validateValues(values, int(offset/4), parameterCount)
+			for _, target := range splitters {
+				if err == nil {
+					err = target.addValues(values, offset)
+				}
 			}
-		}
+			return err
+		})
 	}
-	if count, _ := io.ReadFull(reader, buffer[:1]); count > 0 {
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if count, _ := io.ReadFull(reader, make([]byte, 1)); count > 0 {
 		return fmt.Errorf("data follows the %d bytes of weights and momentum", size)
 	}
 	return nil

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"context"
 	"runtime"
 	"sync"
 
@@ -15,37 +14,41 @@ import (
 // ChunkWriter stores the bytes at offset in the checkpoint of a fragment. It is called concurrently, in any order, and must not keep chunk.
 type ChunkWriter func(fragment int, chunk []byte, offset int64) error
 
-// splitter hashes and writes the checkpoints of the fragments, given each value of the whole model once. It buffers only the
-// chunks that are partly filled: two per fragment if the values come in order.
+// splitter hashes and writes the checkpoints of the fragments, given each value of the whole model once. Besides a batch per caller it
+// buffers only the chunks that are partly filled: a few per fragment if the values come nearly in order. It is safe for concurrent use.
 type splitter struct {
 	fragmentMap
+	layouts []merkle.Blob
 	write   ChunkWriter
-	partial map[chunkID]*partialChunk
-	workers *errgroup.Group
-	ctx     context.Context
 
-	leavesMutex sync.Mutex
+	mutex   sync.Mutex
+	partial map[chunkID]*pendingChunk
+	// batch holds complete chunks.
+	batch []*pendingChunk
 	// leaves grows with the input, not with the size that its description claims.
 	leaves [][]signing.Hash
 }
 
 type chunkID struct{ fragment, index int }
 
-type partialChunk struct {
-	data        [CheckpointChunkSize]byte
+type pendingChunk struct {
+	chunkID
+	data        *[CheckpointChunkSize]byte
 	filledBytes int
 }
 
-var partialChunkPool = sync.Pool{New: func() any { return new(partialChunk) }}
+var (
+	chunkPool = sync.Pool{New: func() any { return new([CheckpointChunkSize]byte) }}
+	zeroChunk [CheckpointChunkSize]byte
+)
 
-// newSplitter starts goroutines, for which the caller must wait with workers.Wait or finish. write may be nil.
+// newSplitter takes a write that may be nil.
 func newSplitter(fragments []genesis.Fragment, write ChunkWriter) *splitter {
 	s := &splitter{
-		fragmentMap: newFragmentMap(fragments), write: write, partial: map[chunkID]*partialChunk{}, leaves: make([][]signing.Hash, len(fragments)),
+		fragmentMap: newFragmentMap(fragments), write: write, partial: map[chunkID]*pendingChunk{}, leaves: make([][]signing.Hash, len(fragments)),
 	}
-	s.workers, s.ctx = errgroup.WithContext(context.Background())
-	s.workers.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for index, count := range s.parameterCounts {
+		s.layouts = append(s.layouts, newCheckpointBlob(2, count))
 		s.fillChunks(index, makeCheckpointHeader(2, count), 0) // It completes no chunk, and so cannot fail.
 	}
 	return s
@@ -56,44 +59,97 @@ func (s *splitter) addValues(values []byte, offset int64) error {
 	return s.forEachRange(values, offset, s.fillChunks)
 }
 
+// addWeights takes at most CheckpointChunkSize/4 weights, from parameter start on.
+func (s *splitter) addWeights(start int, weights []float32) error {
+	encoded := chunkPool.Get().(*[CheckpointChunkSize]byte)
+	defer chunkPool.Put(encoded)
+	for index, weight := range weights {
+		putFloat32(encoded[:], index, weight)
+	}
+	return s.addValues(encoded[:4*len(weights)], 4*int64(start))
+}
+
+// addZeroMomentum takes all momenta.
+func (s *splitter) addZeroMomentum() error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for fragment, layout := range s.layouts {
+		offset := checkpointHeaderSize + 4*int64(s.parameterCounts[fragment])
+		first := int(offset / CheckpointChunkSize)
+		_, end := layout.GetChunkRange(first)
+		group.Go(func() error { return s.fillChunks(fragment, zeroChunk[:end-offset], offset) })
+		for first++; first < layout.GetChunkCount(); first += merkle.BatchSize {
+			var batch []*pendingChunk
+			for index := first; index < min(first+merkle.BatchSize, layout.GetChunkCount()); index++ {
+				start, end := layout.GetChunkRange(index)
+				batch = append(batch, &pendingChunk{chunkID{fragment, index}, &zeroChunk, int(end - start)})
+			}
+			group.Go(func() error { return s.finishBatch(batch) })
+		}
+	}
+	return group.Wait()
+}
+
 func (s *splitter) fillChunks(fragment int, data []byte, offset int64) error {
-	layout := newCheckpointBlob(2, s.parameterCounts[fragment])
 	for len(data) > 0 {
 		id := chunkID{fragment, int(offset / CheckpointChunkSize)}
+		start, end := s.layouts[fragment].GetChunkRange(id.index)
+		s.mutex.Lock()
 		chunk := s.partial[id]
 		if chunk == nil {
-			chunk = partialChunkPool.Get().(*partialChunk)
-			chunk.filledBytes, s.partial[id] = 0, chunk
+			chunk = &pendingChunk{chunkID: id, data: chunkPool.Get().(*[CheckpointChunkSize]byte)}
+			s.partial[id] = chunk
 		}
-		start, end := layout.GetChunkRange(id.index)
+		s.mutex.Unlock()
 		count := copy(chunk.data[offset-start:], data)
 		data, offset = data[count:], offset+int64(count)
-		if chunk.filledBytes += count; chunk.filledBytes == int(end-start) {
-			delete(s.partial, id)
-			s.workers.Go(func() error { return s.finishChunk(layout, id, chunk) })
+		if err := s.finishBatch(s.countFilledBytes(chunk, count, int(end-start))); err != nil {
+			return err
 		}
 	}
-	return context.Cause(s.ctx)
+	return nil
 }
 
-func (s *splitter) finishChunk(layout merkle.Blob, id chunkID, chunk *partialChunk) error {
-	defer partialChunkPool.Put(chunk)
-	data := chunk.data[:chunk.filledBytes]
-	leaf := layout.HashChunk(id.index, data)
-	s.leavesMutex.Lock()
-	leaves := &s.leaves[id.fragment]
-	*leaves = append(*leaves, make([]signing.Hash, max(id.index+1-len(*leaves), 0))...)
-	(*leaves)[id.index] = leaf
-	s.leavesMutex.Unlock()
-	if s.write == nil {
-		return nil
+// countFilledBytes returns the batch that count further bytes of chunk complete, or nil.
+func (s *splitter) countFilledBytes(chunk *pendingChunk, count, chunkBytes int) (batch []*pendingChunk) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if chunk.filledBytes += count; chunk.filledBytes == chunkBytes {
+		delete(s.partial, chunk.chunkID)
+		if s.batch = append(s.batch, chunk); len(s.batch) == merkle.BatchSize {
+			batch, s.batch = s.batch, nil
+		}
 	}
-	return s.write(id.fragment, data, int64(id.index)*CheckpointChunkSize)
+	return batch
 }
 
-// finish returns the hashes, after addValues has had every byte.
+func (s *splitter) finishBatch(batch []*pendingChunk) error {
+	messages, batchLeaves := make([]merkle.Message, len(batch)), make([]signing.Hash, len(batch))
+	for index, chunk := range batch {
+		messages[index] = s.layouts[chunk.fragment].NewMessage(chunk.index, chunk.data[:chunk.filledBytes])
+	}
+	merkle.HashLeaves(batchLeaves, messages)
+	for index, chunk := range batch {
+		s.mutex.Lock()
+		leaves := &s.leaves[chunk.fragment]
+		*leaves = append(*leaves, make([]signing.Hash, max(chunk.index+1-len(*leaves), 0))...)
+		(*leaves)[chunk.index] = batchLeaves[index]
+		s.mutex.Unlock()
+		if s.write != nil {
+			if err := s.write(chunk.fragment, messages[index].Body, int64(chunk.index)*CheckpointChunkSize); err != nil {
+				return err
+			}
+		}
+		if chunk.data != &zeroChunk {
+			chunkPool.Put(chunk.data)
+		}
+	}
+	return nil
+}
+
+// finish returns the hashes, after the splitter has had every byte.
 func (s *splitter) finish() (genesis.FragmentHashes, error) {
-	if err := s.workers.Wait(); err != nil {
+	if err := s.finishBatch(s.batch); err != nil {
 		return "", err
 	}
 	var roots []signing.Hash

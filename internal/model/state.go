@@ -7,18 +7,17 @@ package model
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model/legacy"
-	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -160,20 +159,10 @@ func LoadCheckpoint(checkpoint []byte, tensors []genesis.Tensor) (*State, error)
 
 // ReadState is LoadCheckpoint for the checkpoint in contents, which it reads into the capacity of buffer. It reads and hashes on all cores.
 func ReadState(contents io.ReaderAt, blob merkle.Blob, tensors []genesis.Tensor, buffer []byte) (*State, error) {
-	data, leaves := buffer[:blob.Size], make([]signing.Hash, blob.GetChunkCount())
-	var failure atomic.Pointer[error]
-	parallel.ForEach(len(leaves), func(index int) {
-		if failure.Load() != nil {
-			return
-		}
-		start, end := blob.GetChunkRange(index)
-		if err := readFullAt(contents, data[start:end], start); err != nil {
-			failure.Store(&err)
-		}
-		leaves[index] = blob.HashChunk(index, data[start:end])
-	})
-	if err := failure.Load(); err != nil {
-		return nil, *err
+	data := buffer[:blob.Size]
+	leaves, err := blob.ReadLeaves(context.Background(), contents, data)
+	if err != nil {
+		return nil, err
 	}
 	state, err := LoadCheckpoint(data, tensors)
 	if err == nil {

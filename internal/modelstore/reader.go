@@ -12,7 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
-	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -185,21 +184,9 @@ func (r *fragmentReader) close() {
 
 // buildTree hashes the section of contents on all cores.
 func (s section) buildTree(ctx context.Context, contents io.ReaderAt) (*merkle.Tree, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	leaves := make([]signing.Hash, s.layout.GetChunkCount())
-	parallel.ForEach(len(leaves), func(index int) {
-		buffer := transport.NewBuffer(s.layout.ChunkSize)
-		defer transport.ReleaseBuffer(buffer)
-		if ctx.Err() == nil {
-			var err error
-			if leaves[index], err = s.readChunk(contents, index, buffer); err != nil {
-				cancel(err)
-			}
-		}
-	})
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	leaves, err := s.layout.ReadLeaves(ctx, io.NewSectionReader(contents, s.offset, s.layout.Size), nil)
+	if err != nil {
+		return nil, err
 	}
 	return merkle.NewTree(leaves), nil
 }

@@ -4,11 +4,20 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
+
+// maxDecoderCount is more than one reader can supply with values.
+const maxDecoderCount = 16
+
+// countDecoders returns the number of goroutines that should call consumeRanges.
+func countDecoders(parameterCount int) int {
+	return min(runtime.GOMAXPROCS(0), maxDecoderCount, 1+parameterCount/(2*streamValues))
+}
 
 // rangeReader cuts the data of an input into ranges of the parameter vector. Several goroutines may take turns to read one, and
 // each decodes its own, which is then still in its core's cache.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
 const (
@@ -54,7 +55,7 @@ func Read(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weigh
 	return tensors, weights, err
 }
 
-// ReadInto is Read into the function that allocate returns, which gets each range of the parameter vector once.
+// ReadInto is Read into the function that allocate returns, which gets each range of the parameter vector once, concurrently.
 func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	allocate func([]genesis.Tensor) (store func(offset int, values []float32) error, err error),
 ) ([]genesis.Tensor, error) {
@@ -73,12 +74,16 @@ func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	if err != nil {
 		return nil, err
 	}
-	return tensors, ranges.consumeRanges(func(offset int, values []float32) error {
+	consume := func(offset int, values []float32) error {
 		if index := codec.FindNonFinite(values); index >= 0 {
 			return newFormatError("%s is %v, expected a finite value", DescribeElement(tensors, offset+index), values[index])
 		}
 		return store(offset, values)
+	}
+	parallel.ForEach(countDecoders(genesis.Model{Tensors: tensors}.ParameterCount()), func(int) {
+		_ = ranges.consumeRanges(consume) // The call below returns the first error.
 	})
+	return tensors, ranges.consumeRanges(consume)
 }
 
 func listTensors(stored fileHeader, metadata map[string]string) ([]genesis.Tensor, error) {

@@ -6,16 +6,12 @@ import (
 	"errors"
 	"io"
 	"math"
-	"runtime"
 	"strconv"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
-
-// maxEncoderCount is more than one connection can supply with values.
-const maxEncoderCount = 16
 
 // EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces. It encodes on all cores while it reads, and
 // holds only the pieces in memory. The input has exactly the given tensors that have values,
@@ -44,7 +40,7 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 	}
 	encoder := codec.NewEncoder(layout)
 	encoder.StepCount, encoder.Scores = uint32(stepCount), scores
-	forks := make([]*codec.Encoder, min(runtime.GOMAXPROCS(0), maxEncoderCount, 1+layout.GetParameterCount()/(2*streamValues)))
+	forks := make([]*codec.Encoder, countDecoders(layout.GetParameterCount()))
 	parallel.ForEach(len(forks), func(index int) {
 		forks[index] = encoder.Fork()
 		_ = ranges.consumeRanges(forks[index].EncodeRange) // The call below returns the first error.
