@@ -8,6 +8,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -50,7 +51,9 @@ func NewResponse(layout merkle.Blob, tree *merkle.Tree, chunkIndex int) (respons
 	return response, response[len(prefix):]
 }
 
-// Storage holds the bytes of a Buffer. No call overlaps a write.
+// Storage holds the bytes of a Buffer, and after them a receipt for each verified chunk, from which another process can resume:
+//
+//	blob | chunk count x (leaf hash XOR root)
 type Storage interface {
 	io.ReaderAt
 	io.WriterAt
@@ -113,7 +116,44 @@ func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
 		copy(b.allocateData()[start:], chunk)
 	} else if _, err := b.Storage.WriteAt(chunk, start); err != nil {
 		return err
+	} else if _, err := b.Storage.WriteAt(b.makeReceipt(leaf), b.Layout.Size+int64(chunkIndex*len(leaf))); err != nil {
+		return err
 	}
+	b.addLeaf(chunkIndex, leaf)
+	return nil
+}
+
+func (b *Buffer) makeReceipt(leaf signing.Hash) []byte {
+	subtle.XORBytes(leaf[:], leaf[:], b.Root[:])
+	return leaf[:]
+}
+
+// Resume takes the chunks in Storage that match their receipts. It precedes any other use of b.
+func (b *Buffer) Resume(ctx context.Context) {
+	receipts := make([]byte, len(b.leaves)*len(b.Root))
+	_, _ = b.Storage.ReadAt(receipts, b.Layout.Size) // The last ones may be absent.
+	leaves, err := b.Layout.ReadLeaves(ctx, b.Storage, nil)
+	for index, leaf := range leaves {
+		if err == nil && bytes.HasPrefix(receipts[index*len(leaf):], b.makeReceipt(leaf)) {
+			b.addLeaf(index, leaf)
+		}
+	}
+}
+
+// ListChunks returns the indexes of the chunks that AddChunk or Resume has taken.
+func (b *Buffer) ListChunks() (chunkIndexes []int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for index, leaf := range b.leaves {
+		if !leaf.IsZero() {
+			chunkIndexes = append(chunkIndexes, index)
+		}
+	}
+	return chunkIndexes
+}
+
+// addLeaf requires b.mutex.
+func (b *Buffer) addLeaf(chunkIndex int, leaf signing.Hash) {
 	b.leaves[chunkIndex] = leaf
 	b.missingCount--
 	if b.missingCount == 0 {
@@ -123,7 +163,6 @@ func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
 		b.prefixCount++
 	}
 	b.wakeWaiters()
-	return nil
 }
 
 func (b *Buffer) allocateData() []byte {

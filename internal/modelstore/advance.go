@@ -28,7 +28,7 @@ func (s *Store) runInOrder(task func()) {
 
 // postModel reports the result of a Step or Load.
 func (s *Store) postModel(hashes genesis.FragmentHashes, standings certificate.Optional[certificate.Standings], err error) {
-	if _, isMissing := errors.AsType[*aggregation.MissingFragmentsError](err); err != nil && !isMissing && s.ctx.Err() == nil {
+	if err != nil && s.ctx.Err() == nil {
 		s.options.Logger.Error("advance the model", "error", err)
 	}
 	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
@@ -54,6 +54,7 @@ func (s *Store) finalizeModel(finalized aggregation.Model) {
 	s.finalized = finalized
 	s.runInOrder(func() {
 		round := finalized.Round
+		s.resumeDownloads(nil)
 		stepped, next := finalized.GetCheckpoint(s.genesis.FragmentIndex(round)), s.getNextFragment(finalized)
 		s.rememberTree(stepped)
 		if round%s.getCheckpointInterval(round) == 0 {
@@ -63,6 +64,9 @@ func (s *Store) finalizeModel(finalized aggregation.Model) {
 			s.storeCurrentFragment(stepped, Latest)
 		}
 		s.requestBackfill(round)
+		if aggregation.IsStepDeferred(s.genesis, round+1, s.options.Chain.GetHead().CertifiedRound) {
+			return
+		}
 		if err := s.holdFragment(s.ctx, next, verifyAndFetch); err != nil && s.ctx.Err() == nil {
 			s.options.Logger.Warn("read the fragment of the next round", "round", round+1, "error", err)
 		}

@@ -8,11 +8,13 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
 
@@ -30,18 +32,68 @@ type heldBlob struct {
 func (s *Store) startDownload(id aggregation.Blob) *heldBlob {
 	held := &heldBlob{Buffer: blob.NewBuffer(s.history.getLayout(id), id.Root), id: id}
 	if id.Kind == aggregation.BlobCheckpoint {
-		held.file = &downloadFile{store: s}
+		// The suffix separates the file from that of an earlier download which a job still uses.
+		held.file = &downloadFile{store: s, name: fileID{download, id.Round, id.Index}.String() + "_" + rand.Text()}
 		held.Storage = held.file
 	}
 	return held
 }
 
-// close deletes the blob's file once no job uses it.
+// listInterruptedDownloads returns the files of an earlier process, by their names. It precedes the first download.
+func (f *Files) listInterruptedDownloads() map[string]fileID {
+	names, _ := f.fileSystem.ReadDir(directory)
+	ids := map[string]fileID{}
+	for _, name := range names {
+		prefix, _, _ := strings.Cut(name, "_")
+		if id, isValid := parseFileID(prefix); isValid && id.kind == download {
+			ids[directory+"/"+name] = id
+		}
+	}
+	return ids
+}
+
+// resumeDownloads returns the interrupted downloads of missing, and deletes all others. Only a task of runInOrder may call it.
+func (s *Store) resumeDownloads(missing []aggregation.Blob) (resumed []*heldBlob) {
+	for name, id := range machine.Take(&s.interruptedDownloads) {
+		index := slices.IndexFunc(missing, func(b aggregation.Blob) bool { return b.Round == id.round && b.Index == id.fragment })
+		var file store.File
+		if index >= 0 {
+			file, _ = s.options.FS.OpenFile(name, os.O_RDWR)
+		}
+		if file == nil {
+			_ = s.options.FS.RemoveAll(name) // The next start tries again.
+			continue
+		}
+		held := s.startDownload(missing[index])
+		held.file.name, held.file.file = name, file
+		held.Resume(s.ctx)
+		resumed = append(resumed, held)
+		missing = slices.Delete(missing, index, index+1)
+	}
+	return resumed
+}
+
+// close closes the blob's file once no job uses it, and keeps it for the next process.
 func (h *heldBlob) close() {
 	h.users.Wait()
 	if h.file != nil && h.file.file != nil {
 		h.file.file.Close()
 	}
+}
+
+// discard is close for a blob that has a file, and deletes that.
+func (h *heldBlob) discard() {
+	h.close()
+	_ = h.file.store.options.FS.RemoveAll(h.file.name) // The next start tries again.
+}
+
+// storeDownload durably stores a complete download as id, without a copy if the file system has hard links.
+func (s *Store) storeDownload(id fileID, held *heldBlob) error {
+	defer s.closeServedFile(id)
+	if d := held.file; d != nil && !d.hasSyncFailed.Load() && d.file.Truncate(held.Layout.Size) == nil && d.sync() == nil && s.files.link(d.name, id) == nil {
+		return nil
+	}
+	return s.files.copy(id, held.newReader())
 }
 
 func (h *heldBlob) newReader() io.Reader {
@@ -50,7 +102,7 @@ func (h *heldBlob) newReader() io.Reader {
 
 // retryFailedWrite returns an error while the blob's file refuses a chunk that it has refused before.
 func (h *heldBlob) retryFailedWrite() error {
-	if h.file == nil {
+	if h.getWriteError() == nil {
 		return nil
 	}
 	failure := h.file.failure.Load()
@@ -77,9 +129,12 @@ func (h *heldBlob) getWriteError() error {
 	return nil
 }
 
-// downloadFile is a blob.Storage in a file without a name, which the first write creates.
+// downloadFile is a blob.Storage in a file, which the first write creates.
 type downloadFile struct {
 	store *Store
+	name  string
+	// hasSyncFailed says that the kernel may have dropped pages, which a later sync would not report.
+	hasSyncFailed atomic.Bool
 	// createMutex guards the assignment of file.
 	createMutex sync.Mutex
 	file        store.File
@@ -99,13 +154,20 @@ func (d *downloadFile) createFile() error {
 	if d.file != nil {
 		return nil
 	}
-	fileSystem, name := d.store.options.FS, fmt.Sprintf("%s/download-%s.tmp", directory, rand.Text())
-	file, err := fileSystem.OpenFile(name, os.O_RDWR|os.O_CREATE)
-	if err != nil {
-		return err
+	file, err := d.store.options.FS.OpenFile(d.name, os.O_RDWR|os.O_CREATE)
+	if err == nil {
+		d.file = file
 	}
-	d.file = file
-	return fileSystem.RemoveAll(name)
+	return err
+}
+
+// sync follows a successful write.
+func (d *downloadFile) sync() error {
+	err := errors.Join(d.file.Sync(), d.store.options.FS.SyncDirectory(directory))
+	if err != nil {
+		d.hasSyncFailed.Store(true)
+	}
+	return err
 }
 
 func (d *downloadFile) WriteAt(data []byte, offset int64) (count int, err error) {

@@ -59,7 +59,7 @@ func (s *Store) setBuffer(id aggregation.Blob, buffer *heldBlob) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if replaced := s.buffers[id]; replaced != nil && replaced.file != nil {
-		s.goroutines.Go(replaced.close)
+		s.goroutines.Go(replaced.discard)
 	} else if replaced != nil {
 		replaced.Abandon()
 	}
@@ -120,6 +120,9 @@ func (s *Store) fetchChunk(job aggregation.Fetch, buffer *heldBlob) {
 		}
 	}
 	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) { machine.HandleFetch(now, job, roots, err) })
+	if err == nil && buffer.file != nil && (job.Chunk+1)%aggregation.DownloadSyncChunks == 0 {
+		_ = buffer.file.sync() // storeDownload handles a failure.
+	}
 }
 
 // requestChunk falls back on the node's own pin, which may have been stored after the start of the download.

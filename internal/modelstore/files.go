@@ -28,6 +28,8 @@ const (
 	Latest Kind = "latest"
 	// Aggregate is the concatenated stripe results of a round.
 	Aggregate Kind = "aggregate"
+	// download is a fragment that is arriving, as a blob.Storage. Unlike the others it changes, and its name has a suffix.
+	download Kind = "download"
 )
 
 // checkpointKinds are the kinds of file that hold whole models.
@@ -150,8 +152,8 @@ func (f *Files) copy(id fileID, contents io.Reader) error {
 }
 
 // link durably makes id a name of the file source.
-func (f *Files) link(source, id fileID) error {
-	return f.runWrite(id.kind, id.round, func() error { return store.LinkFileAtomic(f.fileSystem, source.String(), id.String()) })
+func (f *Files) link(source string, id fileID) error {
+	return f.runWrite(id.kind, id.round, func() error { return store.LinkFileAtomic(f.fileSystem, source, id.String()) })
 }
 
 func (f *Files) acquireWriteSlot(kind Kind) (release func()) {

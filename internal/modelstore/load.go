@@ -1,7 +1,9 @@
 package modelstore
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -26,7 +28,23 @@ func (s *Store) startLoad(job aggregation.Load) {
 	s.runInOrder(func() {
 		hashes, err := s.loadModel(job, downloads, heldRound)
 		release()
-		s.postModel(hashes, certificate.Optional[certificate.Standings]{}, err)
+		missing, isMissing := errors.AsType[*aggregation.MissingFragmentsError](err)
+		if !isMissing {
+			s.postModel(hashes, certificate.Optional[certificate.Standings]{}, err)
+			return
+		}
+		resumed := s.resumeDownloads(slices.DeleteFunc(checkpoints, func(id aggregation.Blob) bool { return !slices.Contains(missing.Indexes, int(id.Index)) }))
+		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
+			for _, held := range resumed {
+				if s.getBuffer(held.id) != nil { // A retrieval has started another download.
+					s.goroutines.Go(held.discard)
+					continue
+				}
+				s.setBuffer(held.id, held)
+				missing.Resumed = append(missing.Resumed, aggregation.ResumedDownload{Blob: held.id, Chunks: held.ListChunks()})
+			}
+			machine.HandleModel(now, "", certificate.Optional[certificate.Standings]{}, missing)
+		})
 	})
 }
 
@@ -44,7 +62,7 @@ func (s *Store) loadModel(job aggregation.Load, downloads []*heldBlob, heldRound
 			continue
 		}
 		id := fileID{Checkpoint, job.Source.Round, held.id.Index}
-		if err := s.repeatUntilDurable(func() error { return s.writeFile(id, held.newReader()) }); err != nil {
+		if err := s.repeatUntilDurable(func() error { return s.storeDownload(id, held) }); err != nil {
 			return "", err
 		}
 	}

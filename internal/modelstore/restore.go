@@ -60,6 +60,9 @@ func (s *Store) GetPartialCheckpointRound() uint64 { return s.partialRoundAtStar
 // findPartialCheckpoint returns the round of the newest checkpoint if that follows restored, which may be nil, and otherwise 0.
 func (s *Store) findPartialCheckpoint(restored *aggregation.Model) uint64 {
 	rounds, _ := s.files.List(Checkpoint)
+	for _, id := range s.interruptedDownloads {
+		rounds = append(rounds, id.round)
+	}
 	round := slices.Max(append(rounds, 0))
 	if restored != nil && round <= restored.Round || round > s.options.Chain.GetHead().CertifiedRound || len(s.listAbsentFragments(Checkpoint, round)) == 0 {
 		return 0

@@ -42,6 +42,15 @@ func listMemories(parts []*blob.Buffer) (memories [][]byte) {
 // stepModel applies parts, which may still be arriving. It returns once the aggregate is durable: a model signature promises
 // that it survives the deletion of the payloads.
 func (s *Store) stepModel(base aggregation.Model, job *aggregation.Step, parts []*blob.Buffer) (genesis.FragmentHashes, error) {
+	storeAggregate := func() error {
+		return s.repeatUntilDurable(func() error {
+			// A rollback or skip of the round that was not certified may have left its checkpoint.
+			return errors.Join(s.removeFiles(s.listFragments(Checkpoint, job.Round)...), s.writeAggregate(job.Round, parts))
+		})
+	}
+	if job.Deferred != "" {
+		return job.Deferred, storeAggregate()
+	}
 	round, fragment, config := job.Round, s.getNextFragment(base), s.history.GetConfig(job.Round)
 	step, err := s.newStep(round, job.Table)
 	if err == nil {
@@ -52,12 +61,7 @@ func (s *Store) stepModel(base aggregation.Model, job *aggregation.Step, parts [
 	}
 	var writer sync.WaitGroup
 	var writeError error
-	writer.Go(func() {
-		writeError = s.repeatUntilDurable(func() error {
-			// A rollback or skip of the round that was not certified may have left its checkpoint.
-			return errors.Join(s.removeFiles(s.listFragments(Checkpoint, round)...), s.writeAggregate(round, parts))
-		})
-	})
+	writer.Go(func() { writeError = storeAggregate() })
 	state, results := s.current.take(), splitResults(config, round, listMemories(parts)...)
 	err = state.ApplyArriving(results, step, func(stripe, byteCount int) (isComplete bool, _ error) {
 		if len(parts) < len(results) { // The only part has all stripes.

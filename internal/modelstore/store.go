@@ -93,7 +93,9 @@ type Store struct {
 	// These fields belong to the tasks of runInOrder. fragmentBuffer is the memory of each current fragment in turn.
 	fragmentBuffer []byte
 	load           unfinishedLoad
-	scrubbedRound  uint64
+	// interruptedDownloads is the result of listInterruptedDownloads, until resumeDownloads takes it.
+	interruptedDownloads map[string]fileID
+	scrubbedRound        uint64
 
 	// finalizedRounds holds the newest round that backfillFiles has not taken yet.
 	finalizedRounds chan uint64
@@ -130,6 +132,7 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 		s.finalized = *held
 		s.requestBackfill(held.Round)
 	}
+	s.interruptedDownloads = files.listInterruptedDownloads()
 	s.partialRoundAtStart = s.findPartialCheckpoint(held)
 	s.load.job.Round = s.partialRoundAtStart
 	s.goroutines.Go(s.repairFiles)

@@ -170,7 +170,7 @@ func (m *storedFragment) linkAs(id fileID) (isLinked bool) {
 		return false
 	}
 	defer m.store.closeServedFile(id)
-	return m.store.files.link(m.base, id) == nil
+	return m.store.files.link(m.base.String(), id) == nil
 }
 
 func (m *storedFragment) close() {

@@ -10,6 +10,8 @@ import (
 const (
 	// ChunkBytes is the unit in which every blob is hashed and transferred.
 	ChunkBytes = 256 << 10
+	// DownloadSyncChunks is the interval at which the executor syncs the download of a fragment, and so what a power loss costs.
+	DownloadSyncChunks = 256
 
 	// A cycle is one round per fragment. CheckpointCycles is the distance between the recent checkpoints that every full node serves.
 	CheckpointCycles = 4

@@ -7,7 +7,7 @@ const (
 	// certificates that are still arriving, and a checkpoint that no peer has.
 	retargetDivisor = 8
 	// A node downloads minConcurrentFragments at a time, so that its link stays busy while it stores one, or as many as
-	// have concurrentFragmentBytes. A restart loses only those.
+	// have concurrentFragmentBytes.
 	minConcurrentFragments  = 2
 	concurrentFragmentBytes = 64 << 20
 )
@@ -102,13 +102,20 @@ func (m *Machine) startLoad(round uint64, source Model) {
 	}
 }
 
-// handleMissingFragments follows a Load that has reported indexes. The next one needs no delay if this one had an effect.
-func (m *Machine) handleMissingFragments(indexes []int) {
+// handleMissingFragments follows a Load that has failed with missing. The next one needs no delay if this one had an effect.
+func (m *Machine) handleMissingFragments(missing *MissingFragmentsError) {
 	model := &m.model
-	if len(indexes) != len(model.partial.missing) {
+	if len(missing.Indexes) != len(model.partial.missing) {
 		model.retryAt = 0
 	}
-	model.partial = m.newPartialCheckpoint(model.partial.source, indexes)
+	model.partial = m.newPartialCheckpoint(model.partial.source, missing.Indexes)
+	for _, resumed := range missing.Resumed {
+		d := m.require(resumed.Blob, 0)
+		for _, chunk := range resumed.Chunks {
+			d.received.Add(chunk)
+		}
+		d.receivedCount = d.received.Count()
+	}
 }
 
 // CheckpointProgress is the state of the download of a checkpoint. It is zero while the node downloads none.

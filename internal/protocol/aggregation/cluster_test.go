@@ -399,7 +399,11 @@ func (n *testNode) stepModel(job *Step) genesis.FragmentHashes {
 		n.stored[part], n.manifests[manifest] = true, append(n.manifests[manifest], part.Root)
 	}
 	base, index := machine.Take(&n.heldModel).Fragments, n.cluster.config.FragmentIndex(job.Round)
-	return base.With(index, signing.Sum(fmt.Append(nil, base.Get(index), manifest.Root)))
+	result := base.With(index, signing.Sum(fmt.Append(nil, base.Get(index), manifest.Root)))
+	if job.Deferred != "" && job.Deferred != result {
+		n.cluster.t.Errorf("node %d defers round %d with hashes %v, expected %v", n.id, job.Round, job.Deferred.List(), result.List())
+	}
+	return result
 }
 
 func (n *testNode) fetchChunk(job Fetch) {

@@ -74,6 +74,15 @@ type Step struct {
 	Parts []Blob
 	// Table is the decided table. It is nil unless the node has the round open.
 	Table certificate.Table
+	// Deferred, if set, is the certified result. The executor then only stores the aggregate, and applies it when it next
+	// reads the fragment.
+	Deferred genesis.FragmentHashes
+}
+
+// IsStepDeferred reports whether a node that knows the certificate of certifiedRound leaves the fragment of round on its disk.
+// Reading and writing it would take several times as long as the download of the aggregate.
+func IsStepDeferred(config *genesis.Config, round, certifiedRound uint64) bool {
+	return config.Settings.GetFragmentCount() > 1 && round < certifiedRound
 }
 
 // Load makes Source, which may be of an earlier round, the durable model of Round. It first stores the downloaded fragments
@@ -87,6 +96,14 @@ type Load struct {
 type MissingFragmentsError struct {
 	// Indexes are those of the fragments of Load.Source that are neither stored nor downloaded.
 	Indexes []int
+	// Resumed are downloads of those fragments that an earlier process has left, and that are now in the executor's memory.
+	Resumed []ResumedDownload
+}
+
+// ResumedDownload is a blob of which the executor has some chunks.
+type ResumedDownload struct {
+	Blob   Blob
+	Chunks []int
 }
 
 func (e *MissingFragmentsError) Error() string {

@@ -151,6 +151,9 @@ func (m *Machine) followCertifiedModel(round uint64) {
 		m.startStep(parts, nil)
 		m.model.arrivingParts = parts
 	}
+	if m.model.state == stateWorking && IsStepDeferred(m.peerConfig, round, m.certifiedRound) {
+		m.ready.Step.Deferred = m.certified.GetFragmentHashes()
+	}
 }
 
 func (m *Machine) areLarge(parts []Blob) bool {
@@ -198,7 +201,7 @@ func (m *Machine) HandleModel(now time.Duration, fragments genesis.FragmentHashe
 	if err != nil {
 		m.model = *m.model.onFailure
 		if missing := (*MissingFragmentsError)(nil); errors.As(err, &missing) {
-			m.handleMissingFragments(missing.Indexes)
+			m.handleMissingFragments(missing)
 		}
 		return
 	}

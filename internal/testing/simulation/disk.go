@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
@@ -35,12 +36,15 @@ type disk struct {
 	checkpoints      map[uint64]genesis.FragmentHashes
 	partialFragments []aggregation.Blob
 	aggregates       map[uint64][]aggregation.Blob
+	// downloads holds the synced chunks of unfinished fragments.
+	downloads map[aggregation.Blob]lattice.Set[int]
 }
 
 func newDisk() *disk {
 	return &disk{
 		files: memoryfs.New(), headers: map[uint64][]certificate.Header{},
 		checkpoints: map[uint64]genesis.FragmentHashes{}, aggregates: map[uint64][]aggregation.Blob{},
+		downloads: map[aggregation.Blob]lattice.Set[int]{},
 	}
 }
 
@@ -49,7 +53,7 @@ func (d *disk) clone() *disk {
 	c.files, c.lockID = d.files.Clone(), ""
 	c.headers, c.checkpoints, c.aggregates = maps.Clone(d.headers), maps.Clone(d.checkpoints), maps.Clone(d.aggregates)
 	c.storedChunks, c.syncedChunks = maps.Clone(d.storedChunks), maps.Clone(d.syncedChunks)
-	c.partialFragments = slices.Clone(d.partialFragments)
+	c.partialFragments, c.downloads = slices.Clone(d.partialFragments), maps.Clone(d.downloads)
 	return &c
 }
 

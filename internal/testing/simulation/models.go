@@ -33,6 +33,8 @@ type modelExecutor struct {
 	receivedChunks map[aggregation.Blob]lattice.Set[int]
 	// pendingSwapCount is the number of finalized fragments that are not yet replaced in memory by the next.
 	pendingSwapCount int
+	// deferredCounts holds, by fragment, the number of aggregates that its file lacks.
+	deferredCounts [genesis.MaxFragmentCount]int
 	// step is nil unless a Step waits for those or for chunks.
 	step *runningStep
 }
@@ -52,11 +54,14 @@ func newModelExecutor(n *node) *modelExecutor {
 	return e
 }
 
-func (e *modelExecutor) getPartialCheckpointRound() uint64 {
-	if len(e.disk.partialFragments) == 0 {
-		return 0
+func (e *modelExecutor) getPartialCheckpointRound() (round uint64) {
+	if count := len(e.disk.partialFragments); count > 0 {
+		round = e.disk.partialFragments[count-1].Round
 	}
-	return e.disk.partialFragments[len(e.disk.partialFragments)-1].Round
+	for fragment := range e.disk.downloads {
+		round = max(round, fragment.Round)
+	}
+	return round
 }
 
 // modelHistory implements aggregation.History.
@@ -142,6 +147,7 @@ func (e *modelExecutor) execute(jobs *aggregation.Jobs) {
 	for _, blob := range jobs.Releases {
 		e.abortStep(blob)
 		delete(e.receivedChunks, blob)
+		delete(e.disk.downloads, blob)
 	}
 }
 
@@ -151,12 +157,23 @@ func (e *modelExecutor) finalizeModel(model *aggregation.Model) {
 		return
 	}
 	e.disk.partialFragments = nil
+	clear(e.disk.downloads)
 	isCheckpoint := model.Round%aggregation.GetCheckpointInterval(e.genesis) == 0
 	if byteCount := e.getFragmentSize(model.Round); model.Fragments.Len() > 1 {
+		var readTime time.Duration
+		if e.deferredCounts[e.genesis.FragmentIndex(model.Round)] > 0 {
+			byteCount = 0
+		}
+		for offset := range uint64(model.Fragments.Len()) {
+			if round := model.Round + offset; isCheckpoint && e.deferredCounts[e.genesis.FragmentIndex(round)] > 0 {
+				byteCount, readTime = byteCount+e.getFragmentSize(round), readTime+2*e.readFragment(round)
+			}
+		}
+		if !aggregation.IsStepDeferred(e.genesis, model.Round+1, e.storage.head.CertifiedRound) {
+			readTime += e.readFragment(model.Round + 1)
+		}
 		e.pendingSwapCount++
-		e.writeInSlices(byteCount, func() {
-			e.host.After(getWorkTime(e.getFragmentSize(model.Round+1), diskBytesPerSecond), e.finishSwap)
-		})
+		e.writeInSlices(byteCount, func() { e.host.After(readTime, e.finishSwap) })
 	} else if isCheckpoint {
 		e.writeInSlices(byteCount, func() {})
 	}
@@ -172,6 +189,12 @@ func (e *modelExecutor) finalizeModel(model *aggregation.Model) {
 // getFragmentSize returns the bytes of the checkpoint of the fragment that round carries.
 func (e *modelExecutor) getFragmentSize(round uint64) int {
 	return e.getBlobSize(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Index: uint8(e.genesis.FragmentIndex(round)), Round: e.storage.head.CertifiedRound})
+}
+
+// readFragment returns the time to read the fragment that round carries, and to apply its deferred aggregates.
+func (e *modelExecutor) readFragment(round uint64) time.Duration {
+	size, deferredCount := e.getFragmentSize(round), machine.Take(&e.deferredCounts[e.genesis.FragmentIndex(round)])
+	return getWorkTime(size, diskBytesPerSecond) + getWorkTime(deferredCount*size/checkpointBytesPerParameter, coreCount*stepParametersPerSecond)
 }
 
 func (e *modelExecutor) finishSwap() {
@@ -230,6 +253,10 @@ func (e *modelExecutor) fetchChunk(fetch aggregation.Fetch) {
 	e.host.Call(fetch.Peer, request, fetch.Timeout, func(response simnet.Packet, err error) {
 		if err == nil {
 			received.Add(fetch.Chunk)
+			if fetch.Blob.Kind == aggregation.BlobCheckpoint && (fetch.Chunk+1)%aggregation.DownloadSyncChunks == 0 && e.receivedChunks[fetch.Blob] != nil {
+				e.disk.downloads[fetch.Blob] = slices.Clone(received)
+				e.host.WriteDisk(aggregation.DownloadSyncChunks * aggregation.ChunkBytes)
+			}
 			e.lastTransferTimes[e.id] = e.Now()
 			e.advanceStep()
 		}
@@ -271,7 +298,7 @@ func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
 		return
 	}
 	var missing aggregation.MissingFragmentsError
-	byteCount := 0
+	byteCount := 0 // Each new or resumed fragment is read once, which takes as long as a write.
 	for index := range load.Source.Fragments.Len() {
 		switch fragment := load.Source.GetCheckpoint(index); {
 		case e.storesFragment(fragment) || e.current != nil && e.current.Fragments.Get(index) == fragment.Root:
@@ -279,6 +306,11 @@ func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
 			e.disk.partialFragments, byteCount = append(e.disk.partialFragments, fragment), byteCount+e.getBlobSize(fragment)
 		default:
 			missing.Indexes = append(missing.Indexes, index)
+			if synced := e.disk.downloads[fragment]; synced != nil && e.receivedChunks[fragment] == nil {
+				e.receivedChunks[fragment] = slices.Clone(synced)
+				missing.Resumed = append(missing.Resumed, aggregation.ResumedDownload{Blob: fragment, Chunks: slices.Collect(synced.All())})
+				byteCount += e.getBlobSize(fragment)
+			}
 		}
 	}
 	if missing.Indexes != nil {

@@ -36,6 +36,10 @@ func (e *modelExecutor) stepModel(job *aggregation.Step) {
 		return
 	}
 	work := getWorkTime(e.getFragmentSize(job.Round)/checkpointBytesPerParameter, stepParametersPerSecond)
+	if job.Deferred != "" {
+		work = 1
+		e.deferredCounts[e.genesis.FragmentIndex(job.Round)]++
+	}
 	e.step = &runningStep{Step: job, work: work, unwrittenBytes: len(job.Parts) * e.getBlobSize(job.Parts[0]), result: e.applyAggregate(job.Parts)}
 	for _, part := range job.Parts {
 		if isMissing(part) {

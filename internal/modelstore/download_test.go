@@ -1,0 +1,82 @@
+package modelstore
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/blob"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+)
+
+func TestDownloadResumesWithinAFragment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round = aggregation.CheckpointCycles
+		run := newTestRunOf([]genesis.Tensor{{Name: "weight", Shape: []int{200_000}}}, round, nil, func(*genesis.Settings) {})
+		source, fileSystem := run.rounds[round], memoryfs.New()
+		id, served := source.GetCheckpoint(0), blob.Wrap(source.states[0].GetBlob(), source.states[0].GetCheckpoint())
+		addChunks := func(node *testNode, chunks ...int) {
+			for _, chunk := range chunks {
+				must(0, node.requireBuffer(id).AddChunk(chunk, must(serveFromBuffer(served, chunk))))
+			}
+		}
+		load := aggregation.Jobs{Load: &aggregation.Load{Round: round, Source: source.Model}}
+		first := run.startNode(t, 4, fileSystem, round)
+		addChunks(first, 0, 2, 6)
+		must(0, first.getBuffer(id).file.sync())
+		addChunks(first, 1, 3)
+
+		// The power loss keeps a random half of the unsynced sectors, which may include the receipts.
+		for seed := range uint64(4) {
+			crashed := fileSystem.CrashClone(rand.New(rand.NewPCG(seed, 0)))
+			node := run.startNode(t, 4, crashed, round)
+			missing, _ := errors.AsType[*aggregation.MissingFragmentsError](node.runJob(load))
+			if node.GetPartialCheckpointRound() != round || len(missing.Resumed) != 1 || !slices.Equal(missing.Resumed[0].Chunks, []int{0, 2, 6}) {
+				t.Fatalf("the node resumes round %d with %v, expected round %d and chunks 0, 2 and 6", node.GetPartialCheckpointRound(), missing.Resumed, round)
+			}
+			addChunks(node, 1, 3, 4, 5)
+			must(0, node.runJob(load))
+			node.Execute(&aggregation.Jobs{Releases: []aggregation.Blob{id}})
+			node.finalizeRound(source)
+			node.current.take()
+			if node.requireModels(round); len(node.files.listInterruptedDownloads()) > 0 {
+				t.Errorf("the files %v remain", node.files.listInterruptedDownloads())
+			}
+		}
+	})
+}
+
+func TestDeferredRoundsTouchNoFragment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fragmentCount, certifiedRound, lastRound = 3, 11, 17
+		run := newTestRun(fragmentCount, lastRound, nil)
+		var operationCount atomic.Int64
+		fileSystem := run.newDisk()
+		node := run.startNode(t, 4, disk.Inject(fileSystem, func(operation, name string) error {
+			if operation == "write" && !strings.Contains(name, string(Aggregate)) {
+				operationCount.Add(1)
+			}
+			return nil
+		}), certifiedRound)
+		for _, round := range run.rounds[1:certifiedRound] {
+			must(0, node.runJob(aggregation.Jobs{Step: &aggregation.Step{Round: round.Round, Parts: round.listParts(), Deferred: round.Fragments}}, round.parts...))
+			node.finalizeRound(round)
+		}
+		if count := operationCount.Load(); count > 0 {
+			t.Errorf("the deferred rounds have written fragments %d times", count)
+		}
+		restarted := run.startNode(t, 4, fileSystem.CrashClone(nil), certifiedRound)
+		for _, node := range []*testNode{node, restarted} {
+			node.requireModels(certifiedRound - 1)
+			node.advanceTo(lastRound)
+			node.requireModels(certifiedRound, lastRound)
+		}
+	})
+}
