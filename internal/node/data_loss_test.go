@@ -131,7 +131,7 @@ func TestEveryBitFlipInTheSignerRecordCountsAsALostRecord(t *testing.T) {
 func startWithFullModelDirectory(lab *nodetest.Lab, prefix string, isFull *atomic.Bool) {
 	lab.Start(func(options *node.Options) {
 		options.FS = disk.Inject(options.FS, func(operation, name string) error {
-			if isFull.Load() && operation == "write" && strings.HasPrefix(name, prefix) {
+			if isFull.Load() && (operation == "write" || operation == "link") && strings.HasPrefix(name, prefix) {
 				return syscall.ENOSPC
 			}
 			return nil

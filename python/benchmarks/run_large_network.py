@@ -25,6 +25,8 @@ SCENARIO_FILE = REPOSITORY / "scenarios/operations/1b-pytorch.toml"
 WIDTH, LAYER_COUNT, CONTEXT_LENGTH = 2048, 20, 16
 LEARNING_RATE = 1e-3
 
+logger = logging.getLogger(__name__)
+
 
 def create_model(scale: int) -> GPT:
     """Return the model with about 1/`scale` of its parameters, and no initial values."""
@@ -66,8 +68,9 @@ def train_model(client: jinhollow.Client, scale: int, round_count: int) -> None:
                 torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
                 optimizer.step()
                 losses.append(loss.item())
-            summary = f"{len(losses)} steps in {time.monotonic() - start_time:.1f} s, loss {sum(losses) / len(losses):.3f}"
-            print(f"PyTorch lab, round {round_number}: {summary}, {lab.timings.get(round_number)}", flush=True)
+            steps = f"{len(losses)} steps in {time.monotonic() - start_time:.1f} s"
+            mean_loss = sum(losses) / len(losses)
+            logger.info("round %d: %s, loss %.3f, %s", round_number, steps, mean_loss, lab.timings.get(round_number))
 
 
 def main() -> int:
