@@ -94,5 +94,6 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [voting-rule](voting-rule.md) | The voting rule |
 | [waiting-for-updates](waiting-for-updates.md) | Waiting for an update while it is arriving |
 | [weights](weights.md) | Weights for unequal labs |
+| [where-the-time-goes](where-the-time-goes.md) | The phases of a round on 600 real nodes at true size |
 | [wide-area](wide-area.md) | Confirming on separate machines |
 | [withholding-receivers](withholding-receivers.md) | Receivers that acknowledge chunks and withhold them |

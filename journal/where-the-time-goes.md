@@ -3,3 +3,38 @@
 **Question for separate machines.** 600 full nodes have never run at true size: all real runs divided updates and links by 16, and one machine cannot move
 600 times 1 Gbit/s. Does the real data path keep its links full, or do its CPU time and fsyncs, which the simulator only models, set the sync time?
 A node needs about two cores at its peak, and the hosts' network costs some more, so the smallest cluster has three nodes on each of 200 hosts of 8 cores.
+
+## Method
+
+`scenarios/scale/600-ordinary-day.toml` at true size, with `--sample --rounds 3 --setting round_period=54s` and `GOMAXPROCS=4`. Each node has an emulated link of 1 Gbit/s and round trips of 100 to 250 ms.
+Among four idle hosts, one carried 2.9 to 3.4 Gbit/s each way and wrote 320 MB/s, so three nodes just fit. Under the full load, other tenants took 18% of the median host's CPU time, 44% at the 90th percentile, and up to 68%.
+Times are seconds after the last timely publish. The shares are means over the first 90% of the nodes since their previous step, from samples of 100 ms ([definitions](../docs/scenarios.md#report)). They overlap.
+
+## Before any tuning on real hosts
+
+At "localnet: sample the use of CPU, links and disk for the timeline", round 2 took **23.7 s** and round 3, whose faults are old, 21.7 s. The simulator gives 8.5 s.
+
+**The limit is 4.2 s** on links that carry their 1 Gbit/s: the least number of copies, spread evenly from the first publish on, and four disseminations. These hosts gave the median node 0.6 Gbit/s while all were sending.
+At that rate the planned 0.75 GB take 10 s from the median publish, and agreement on a round without updates took 2.05 s here. So **the limit on these hosts is about 10 s.**
+
+| Step of round 2; 552 nodes | 50% | 90% | Last | Cores | Download; upload | In fsync | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|
+| Publish | -1.9 | -0.9 | 0 | | | | | The scenario |
+| Deadline | 1.1 | 1.2 | 1.3 | 0.67 | 51; 67% | 1% | 25% | Chunks of the later labs |
+| Closing | 1.8 | 2.0 | 2.8 | 0.67 | 64; 59% | 1% | 25% | A quorum's deadlines |
+| Pieces audited | 16.6 | 18.0 | 21.0 | 1.02 | 56; 54% | 12% | 12% | Chunks, **twice the planned bytes** |
+| Cut | 18.3 | 18.5 | 19.8 | 0.46 | 9; 14% | 1% | 55% | The slower holders' endorsements |
+| Results attested | 20.8 | 21.7 | 22.6 | 1.70 | 44; 50% | 1% | 2% | Nothing: 2.5 further threads wait for a core |
+| Decision | 21.8 | 22.0 | 22.7 | | | | | Votes, which the aggregation delays from 1.15 to 3.5 s |
+| Table and results held | 22.1 | 22.4 | 23.1 | 0.83 | 39; 36% | 1% | 23% | The slower holders' attestations |
+| Model | 22.8 | 22.9 | 25.8 | 0.93 | 9; 1% | 3% | 42% | A quorum's signatures |
+
+From its own publish, a lab had the model after 24.8 s, and the slowest 1% after 25.9 s. A node received 1.58 GB (at most 2.18) and used 27 CPU-seconds.
+
+**The last nodes were on slower machines.** Those of the closing, the audit, the cut, the decision and the model had lost 32 to 68% of their CPU time. During the first 7 s, nodes on hosts that lost under 10% received at 0.73 of their
+link's rate, and those on hosts that lost over 30% at 0.36.
+
+**The machines were busy, with work that nobody needed.** The median node had its planned 0.75 GB after about 9 s. Then the substitutes of the slow holders started, which doubled every node's bytes, and the stripes that it aggregates.
+A further 0.2 GB arrived after the cut. The simulator's links are equal and constant, so it had shown none of this.
+
+**Each round lost one honest update** of 561. Lab 166, on a host that lost 64% of its CPU time, published 1.1 s before the first deadline, and its header did not reach a quorum in time.

@@ -227,6 +227,26 @@ func TestRecordsOfSeveralHostsMerge(t *testing.T) {
 	}
 }
 
+func TestHostEndsWhenFaultsHaveKilledAllItsNodes(t *testing.T) {
+	t.Parallel()
+	lease, err := leasePorts(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lease.release()
+	var hosts sync.WaitGroup
+	for index := range 4 {
+		options := parseOptions(t, `labs = 4
+			rounds = 2
+			genesis = {round_period = "3s"}
+			model = {trainer = "synthetic"}
+			fault = [{kind = "kill", nodes = "3", round = 2}]`)
+		options.Placement, options.Linger = Placement{Hosts: lease.addresses, Index: index}, 2*time.Second
+		hosts.Go(func() { runAndCheck(t.Context(), t, options) })
+	}
+	hosts.Wait()
+}
+
 func TestPlacementSpreadsNodes(t *testing.T) {
 	s := parseOptions(t, "labs = 9\nfull_nodes = 4").Scenario
 	for _, test := range []struct {

@@ -50,9 +50,9 @@ func (l *launcher) waitForEnd(ctx context.Context) bool {
 			nextRound++
 		}
 		l.mutex.Lock()
-		isFinished, isOver := l.isFinished(), l.err != nil || l.isStalled()
+		isFinished, isOver := l.isHostDown() || l.isFinished() && nextRound > l.Scenario.Rounds, l.err != nil || l.isStalled()
 		l.mutex.Unlock()
-		if isOver || (isFinished && nextRound > l.Scenario.Rounds) {
+		if isOver || isFinished {
 			return !isOver
 		}
 	}
@@ -98,6 +98,11 @@ func (l *launcher) holdsRoundEverywhere(round uint64) bool {
 
 func (l *launcher) hasExternalOutage() bool {
 	return slices.ContainsFunc(l.localNodes, func(n *localNode) bool { return n.isDownExternally || (n.process != nil && n.process.isSuspended) })
+}
+
+// isHostDown reports whether faults without an end have stopped all nodes of one of several hosts.
+func (l *launcher) isHostDown() bool {
+	return l.Placement.isMultiHost() && l.pendingFaultCount == 0 && !slices.ContainsFunc(l.localNodes, func(n *localNode) bool { return n.downCount == 0 })
 }
 
 func (l *launcher) isFinished() bool {
