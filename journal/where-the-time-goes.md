@@ -38,3 +38,7 @@ link's rate, and those on hosts that lost over 30% at 0.36.
 A further 0.2 GB arrived after the cut. The simulator's links are equal and constant, so it had shown none of this.
 
 **Each round lost one honest update** of 561. Lab 166, on a host that lost 64% of its CPU time, published 1.1 s before the first deadline, and its header did not reach a quorum in time.
+
+## A real network of 1B parameters
+
+**Question for separate machines.** Does a real network in fragments, with a PyTorch lab, keep its simulated times through a power loss, a frozen third and a joining lab? Its 11 nodes need 200 GB of disk, which one machine here lacks, so each gets a host of 8 cores.
