@@ -75,8 +75,8 @@ func TestSubstitutesOfADrawnRingAreBalanced(t *testing.T) {
 			}
 			counts = append(counts, count)
 		}
-		if slices.Sort(counts); counts[len(counts)*3/4] > expected {
-			t.Errorf("the busiest of %d nodes hold %v stripes, expected at most %d in three quarters of the rounds", nodeCount, counts, expected)
+		if slices.Max(counts) > expected {
+			t.Errorf("the busiest of %d nodes hold %v stripes, expected at most %d", nodeCount, counts, expected)
 		}
 	}
 }
