@@ -223,9 +223,10 @@ func TestTimeBehindABacklogCountsOnlyAgainstAnUpdateThatNoHolderHas(t *testing.T
 		f.dag.resolved.Add(lattice.Slot(lab))
 	}
 	f.receiveProgress(peer, labs[21])
-	f.runBacklog(10*time.Second, peer, 1)
+	f.runBacklog(9500*millisecond, peer, 1)
 	// The lab of the unseen update approves it.
 	f.dag.approvalCount++
+	f.runBacklog(500*millisecond, peer, 1)
 	f.advance(2*time.Second, peer)
 	if unseen, reported := f.deliveries.waits.GetState(labs[20]), f.deliveries.waits.GetState(labs[21]); unseen != straggler.Stalled || reported != straggler.Arriving {
 		t.Errorf("the states are %d and %d, expected Stalled and Arriving", unseen, reported)
