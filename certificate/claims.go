@@ -20,24 +20,25 @@ func (d *ValueDigest) UnmarshalText(text []byte) error {
 	return signing.DecodeHex("value_digest", d[:], text)
 }
 
-// Claims are what a header states about its update. The holders of the update verify them before it is accepted.
+// Claims are what a header states about its update. The holders of the update verify all but the Report before it is accepted.
 type Claims struct {
 	ValueDigest ValueDigest `json:"value_digest"`
 	// IsRepeat states that the same values of this lab were accepted on the same base model before. It waives the credit.
 	IsRepeat bool `json:"repeat"`
+	Report
 }
 
 func (c Claims) appendFields(message signing.Message) signing.Message {
 	if message = append(message, c.ValueDigest[:]...); c.IsRepeat {
-		return message.Uint8(1)
+		return c.appendAfter(message, 1)
 	}
-	return message.Uint8(0)
+	return c.appendAfter(message, 0)
 }
 
 func readClaims(reader *wire.Reader) (claims Claims) {
 	reader.Fill(claims.ValueDigest[:])
-	flag := reader.Uint8()
-	if claims.IsRepeat = flag == 1; flag > 1 {
+	flag, report := readCodeAndReport(reader)
+	if claims.IsRepeat, claims.Report = flag == 1, report; flag > 1 {
 		reader.Fail("the repeat flag is %d, expected 0 or 1", flag)
 	}
 	return claims
@@ -55,7 +56,7 @@ func (h Header) hasPackedClaims(config *genesis.Config) bool {
 // unpackClaims returns the claims of h, whose round has config.
 func (h Header) unpackClaims(config *genesis.Config) Claims {
 	if h.hasPackedClaims(config) {
-		return Claims{ValueDigest(h.BaseModelHash[packedRepeatOffset+1:]), h.BaseModelHash[packedRepeatOffset] == 1}
+		return Claims{ValueDigest: ValueDigest(h.BaseModelHash[packedRepeatOffset+1:]), IsRepeat: h.BaseModelHash[packedRepeatOffset] == 1}
 	}
 	return h.Claims
 }
@@ -79,7 +80,7 @@ func (c RoundContext) SetAccepts(table Table, headers []Header) {
 	preferred := map[ValueDigest]genesis.Participant{}
 	for _, header := range headers {
 		participant, claims := header.Participant, header.unpackClaims(c.Config)
-		table[participant] = Value{Kind: Accept, PayloadHash: header.PayloadHash, IsRepeat: claims.IsRepeat}
+		table[participant] = Value{Kind: Accept, PayloadHash: header.PayloadHash, IsRepeat: claims.IsRepeat, Report: claims.Report}
 		if claims.ValueDigest == (ValueDigest{}) {
 			continue
 		}

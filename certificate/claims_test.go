@@ -72,7 +72,7 @@ func TestHeadersThatDifferOnlyInTheirClaimsAreEvidence(t *testing.T) {
 		header := certificate.Header{Round: 1, Claims: claims, PayloadHash: signing.Hash{1}}
 		return header.Sign(network.Config.NetworkID, network.Keys[0])
 	}
-	for _, claims := range []certificate.Claims{{IsRepeat: true}, {ValueDigest: certificate.ValueDigest{15: 1}}} {
+	for _, claims := range []certificate.Claims{{IsRepeat: true}, {ValueDigest: certificate.ValueDigest{15: 1}}, {Report: certificate.Report{TokenCount: 1}}} {
 		if err := certificate.NewHeaderEvidence(signHeader(certificate.Claims{}), signHeader(claims)).Verify(network.Config); err != nil {
 			t.Errorf("a second header with the claims %+v gives the error %q, expected evidence", claims, err)
 		}

@@ -23,24 +23,25 @@ type DecisionEntry struct {
 	PayloadHash signing.Hash        `json:"payload_hash,omitzero"`
 	Reason      string              `json:"reason,omitempty"`
 	IsRepeat    bool                `json:"repeat,omitempty"`
+	Report
 }
 
 // NewDecisionEntry returns the JSON form of value.
 func NewDecisionEntry(participant genesis.Participant, value Value) DecisionEntry {
 	if value.Kind == Accept {
-		return DecisionEntry{Participant: participant, Outcome: OutcomeAccept, PayloadHash: value.PayloadHash, IsRepeat: value.IsRepeat}
+		return DecisionEntry{Participant: participant, Outcome: OutcomeAccept, PayloadHash: value.PayloadHash, IsRepeat: value.IsRepeat, Report: value.Report}
 	}
 	return DecisionEntry{Participant: participant, Outcome: OutcomeExclude, Reason: value.Kind.String()}
 }
 
 // Value is the inverse of NewDecisionEntry.
 func (e DecisionEntry) Value() (Value, error) {
-	value := Value{Kind: Accept, PayloadHash: e.PayloadHash, IsRepeat: e.IsRepeat}
+	value := Value{Kind: Accept, PayloadHash: e.PayloadHash, IsRepeat: e.IsRepeat, Report: e.Report}
 	if index := slices.Index(kindNames[:], e.Reason); index >= 0 {
 		value = Value{Kind: Kind(index)}
 	}
-	if NewDecisionEntry(e.Participant, value) != e {
-		return Value{}, fmt.Errorf("the decision about participant %d has an invalid combination of outcome %q, reason %q, payload_hash and repeat", e.Participant, e.Outcome, e.Reason)
+	if NewDecisionEntry(e.Participant, value) != e || e.Report.Validate() != nil {
+		return Value{}, fmt.Errorf("the decision about participant %d has an invalid combination of outcome %q, reason %q, payload_hash, repeat, tokens and training_loss", e.Participant, e.Outcome, e.Reason)
 	}
 	return value, nil
 }

@@ -12,12 +12,12 @@ import (
 
 // A Header's encoding is
 //
-//	u8(2) | u32(participant) | u64(round) | base model hash | payload hash | value digest | u8(repeat) | signature
+//	u8(2) | u32(participant) | u64(round) | base model hash | payload hash | value digest | u8(repeat) | optional Report | signature
 //
 // A legacy one lacks the first byte and the claims. It starts with 0, the high byte of every valid participant.
 const (
 	headerVersion = 2
-	// HeaderSize is the length of an encoded Header that is not legacy.
+	// HeaderSize is the length of an encoded Header that is not legacy and has no Report.
 	HeaderSize = 1 + 4 + 8 + 32 + 32 + 16 + 1 + 64
 )
 
@@ -119,5 +119,5 @@ func (h *Header) UnmarshalJSON(data []byte) error {
 	err := json.Unmarshal(data, &fields)
 	claims := *cmp.Or(fields.Claims, new(Claims))
 	*h = Header{fields.Participant, fields.Round, fields.BaseModelHash, fields.PayloadHash, claims, fields.Claims == nil, fields.Signature}
-	return err
+	return cmp.Or(err, claims.Validate())
 }

@@ -30,12 +30,13 @@ func (k Kind) String() string {
 	return kindNames[k]
 }
 
-// Value is the decision about one participant. PayloadHash is zero unless Kind is Accept.
+// Value is the decision about one participant. The other fields are zero unless Kind is Accept.
 type Value struct {
 	Kind        Kind
 	PayloadHash signing.Hash
 	// IsRepeat marks an Accept that is applied, but earns no credit. See Claims.
 	IsRepeat bool
+	Report   Report
 }
 
 // repeatKind replaces Accept in the encoding of a Value with IsRepeat.
@@ -46,7 +47,7 @@ func (v Value) append(data []byte) []byte {
 	if v.IsRepeat {
 		kind = repeatKind
 	}
-	data = append(data, byte(kind))
+	data = v.Report.appendAfter(data, uint8(kind))
 	if v.Kind == Accept {
 		data = append(data, v.PayloadHash[:]...)
 	}
@@ -106,11 +107,14 @@ func ReadTable(reader *wire.Reader) Table {
 	table := make(Table, count)
 	for index := range table {
 		value := &table[index]
-		if value.Kind = Kind(reader.Uint8()); value.Kind == Accept || value.Kind == repeatKind {
+		code, report := readCodeAndReport(reader)
+		if value.Kind, value.Report = Kind(code), report; value.Kind == Accept || value.Kind == repeatKind {
 			value.Kind, value.IsRepeat = Accept, value.Kind == repeatKind
 			reader.Fill(value.PayloadHash[:])
 		} else if value.Kind > Banned {
 			reader.Fail("table entry %d has unknown kind %d", index, value.Kind)
+		} else if report != (Report{}) {
+			reader.Fail("table entry %d has a report and the kind %s, expected accept", index, value.Kind)
 		}
 	}
 	return table

@@ -789,6 +789,8 @@ components:
         payload_hash: {$ref: "#/components/schemas/Hash"}
         reason: {enum: [missing, rejected, equivocation, banned]}
         repeat: {const: true, description: "Present if the accepted update earns no credit, because its lab was paid for it before."}
+        tokens: {type: integer, minimum: 1, description: "What the lab reported with its accepted update. Nobody verifies it."}
+        training_loss: {type: number, description: "Likewise."}
       if: {properties: {outcome: {const: accept}}}
       then: {required: [payload_hash]}
       else: {required: [reason]}
@@ -867,6 +869,8 @@ components:
               base_model_hash: {$ref: "#/components/schemas/Hash"}
               value_digest: {type: string, pattern: "^[0-9a-f]{32}$", description: "Absent before protocol version 5, as is repeat."}
               repeat: {type: boolean}
+              tokens: {type: integer, minimum: 1}
+              training_loss: {type: number}
               payload_hash: {$ref: "#/components/schemas/Hash"}
               signature: {$ref: "#/components/schemas/Signature"}
         events:

@@ -82,8 +82,8 @@ func TestOfflineLedgerCountsOnlyCertifiedRounds(t *testing.T) {
 		paths    []string
 		expected string
 	}{
-		{[]string{later, first, first}, fmt.Sprintf("0,lab-0,%s,3,3\n1,lab-1,%s,3,0\n", network.Keys[0].Public(), network.Keys[1].Public())},
-		{[]string{later, first, pending}, fmt.Sprintf("3,lab-3,%s,3,2\n", network.Keys[3].Public())},
+		{[]string{later, first, first}, fmt.Sprintf("0,lab-0,%s,3,3,0\n1,lab-1,%s,3,0,0\n", network.Keys[0].Public(), network.Keys[1].Public())},
+		{[]string{later, first, pending}, fmt.Sprintf("3,lab-3,%s,3,2,0\n", network.Keys[3].Public())},
 		{[]string{later, first, pending, "--last-round=4"}, "the credit of round 4 needs a document that was saved after its model was certified"},
 		{[]string{first, third}, "no document covers round 2"},
 		{[]string{forged, later}, "forged.json is invalid"},
@@ -121,7 +121,7 @@ func TestOfflineLedgerReportsRollbacksToFormatVersion1(t *testing.T) {
 	pending := l.writeRound("pending.json", agreed, signing.Hash{}, signing.Hash{})
 	later := l.writeRound("later.json", l.decideRound(agreed.NextConfig(l.Config), 4, ""), signing.Hash{4}, signing.Hash{9}, agreed.Transition())
 
-	const undone, kept = ",true,true,false,1,\n", ",true,false,false,1,\n"
+	const undone, kept = ",true,true,false,1,,0\n", ",true,false,false,1,,0\n"
 	l.requireOutput(undone, second, restored, "--details", "--first-round=2", "--last-round=2")
 	l.requireOutput(kept, second, skipped, "--details", "--first-round=2", "--last-round=2")
 	l.requireOutput(kept, second, pending, "--details", "--first-round=2", "--last-round=2")
@@ -140,7 +140,7 @@ func TestOfflineLedgerReportsOnlyCertifiedRollbacks(t *testing.T) {
 	// The second transition has no amendment, which the format allows.
 	later := writeRound("later.json", decide(next, 5, ""), signing.Hash{5}, signing.Hash{9}, agreed.Transition(), decide(next, 4, "").Transition())
 
-	const undone, kept = ",true,true,false,1,\n", ",true,false,false,1,\n"
+	const undone, kept = ",true,true,false,1,,0\n", ",true,false,false,1,,0\n"
 	for _, test := range []struct {
 		paths    []string
 		expected string

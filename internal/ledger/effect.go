@@ -122,7 +122,7 @@ type DetailedEntry struct {
 }
 
 func (e DetailedEntry) listColumns() []string {
-	return append(e.Entry.listColumns(), "time", "model_moved", "undone", "paused", "reputation", "note")
+	return e.listColumnsWith("time", "model_moved", "undone", "paused", "reputation", "note")
 }
 
 func (e DetailedEntry) listCells() []string {
@@ -130,5 +130,5 @@ func (e DetailedEntry) listCells() []string {
 	if !e.Time.IsZero() {
 		timeText = e.Time.UTC().Format(time.RFC3339)
 	}
-	return append(e.Entry.listCells(), timeText, fmt.Sprint(e.ModelMoved), fmt.Sprint(e.Undone), fmt.Sprint(e.Paused), fmt.Sprintf("%.3g", e.Reputation), e.Note)
+	return e.listCellsWith(timeText, fmt.Sprint(e.ModelMoved), fmt.Sprint(e.Undone), fmt.Sprint(e.Paused), fmt.Sprintf("%.3g", e.Reputation), e.Note)
 }

@@ -56,6 +56,8 @@ type Total struct {
 	// RoundCount is the number of those rounds in which the lab was a member.
 	RoundCount uint64 `json:"round_count"`
 	Credit     uint64 `json:"credit"`
+	// TokenCount is the sum that the lab has reported with its accepted updates. Nobody verifies it.
+	TokenCount uint64 `json:"tokens"`
 }
 
 // Totals sums entries by participant.
@@ -64,5 +66,5 @@ type Totals map[genesis.Participant]Total
 // Add counts entry. Entries are added in order of their rounds.
 func (t Totals) Add(entry Entry) {
 	sum := t[entry.Participant]
-	t[entry.Participant] = Total{entry.Participant, entry.Name, entry.PublicKey, sum.RoundCount + 1, sum.Credit + entry.Credit}
+	t[entry.Participant] = Total{entry.Participant, entry.Name, entry.PublicKey, sum.RoundCount + 1, sum.Credit + entry.Credit, sum.TokenCount + entry.TokenCount}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -19,24 +20,29 @@ type Row interface {
 	listCells() []string
 }
 
-func (Entry) listColumns() []string {
-	return []string{"round", "participant", "name", "public_key", "outcome", "reason", "payload_hash", "credit"}
+func (e Entry) listColumns() []string { return e.listColumnsWith() }
+func (e Entry) listCells() []string   { return e.listCellsWith() }
+
+// listColumnsWith puts details before the column tokens, so that they keep the indexes of earlier releases.
+func (Entry) listColumnsWith(details ...string) []string {
+	return slices.Concat([]string{"round", "participant", "name", "public_key", "outcome", "reason", "payload_hash", "credit"}, details, []string{"tokens"})
 }
 
-func (e Entry) listCells() []string {
+func (e Entry) listCellsWith(details ...string) []string {
 	payloadHash := ""
 	if e.PayloadHash != (signing.Hash{}) {
 		payloadHash = e.PayloadHash.String()
 	}
-	return []string{fmt.Sprint(e.Round), fmt.Sprint(e.Participant), escapeName(e.Name), e.PublicKey.String(), e.Outcome, e.Reason, payloadHash, fmt.Sprint(e.Credit)}
+	cells := []string{fmt.Sprint(e.Round), fmt.Sprint(e.Participant), escapeName(e.Name), e.PublicKey.String(), e.Outcome, e.Reason, payloadHash, fmt.Sprint(e.Credit)}
+	return slices.Concat(cells, details, []string{fmt.Sprint(e.TokenCount)})
 }
 
 func (Total) listColumns() []string {
-	return []string{"participant", "name", "public_key", "round_count", "credit"}
+	return []string{"participant", "name", "public_key", "round_count", "credit", "tokens"}
 }
 
 func (t Total) listCells() []string {
-	return []string{fmt.Sprint(t.Participant), escapeName(t.Name), t.PublicKey.String(), fmt.Sprint(t.RoundCount), fmt.Sprint(t.Credit)}
+	return []string{fmt.Sprint(t.Participant), escapeName(t.Name), t.PublicKey.String(), fmt.Sprint(t.RoundCount), fmt.Sprint(t.Credit), fmt.Sprint(t.TokenCount)}
 }
 
 // escapeName keeps a spreadsheet from evaluating a lab's name. It puts an apostrophe before a name

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -60,6 +61,10 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 	if _, err := n.checkPublication(ctx, number); err != nil {
 		return certificate.Header{}, err
 	}
+	report, body, err := safetensors.PeekReport(body)
+	if err != nil {
+		return certificate.Header{}, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
+	}
 	pieces, err := n.EncodeUpdate(number, body)
 	if err != nil {
 		return certificate.Header{}, err
@@ -75,7 +80,7 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 			err = n.checkQueued(ctx, *header)
 		}
 	} else if err == nil {
-		header, err = n.storeAndSign(ctx, number, pieces)
+		header, err = n.storeAndSign(ctx, number, pieces, report)
 	}
 	if err != nil {
 		return certificate.Header{}, err
@@ -170,7 +175,7 @@ func (n *Node) storeReceipt(header certificate.Header) {
 }
 
 // storeAndSign makes the payload durable, then the header, and only then sends either.
-func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte) (*certificate.Header, error) {
+func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte, report certificate.Report) (*certificate.Header, error) {
 	payload, err := n.SealUpdate(number, pieces)
 	if err != nil {
 		return nil, err
@@ -178,7 +183,7 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 	if err := n.StorePayload(ctx, number, payload); err != nil {
 		return nil, err
 	}
-	claims := certificate.Claims{ValueDigest: payload.ValueDigest, IsRepeat: n.isRepeat(number, payload)}
+	claims := certificate.Claims{ValueDigest: payload.ValueDigest, IsRepeat: n.isRepeat(number, payload), Report: report}
 	// Once the task is queued it may sign, and the caller must then store the receipt.
 	return callOnLoop(context.WithoutCancel(ctx), n, func(l *loop) (*certificate.Header, error) {
 		header, err := l.replica.Publish(n.now(), number, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}, claims)

@@ -125,6 +125,7 @@ func (h fileHeader) encode(declared declarations, update UpdateMetadata) []byte 
 	if len(update.Scores) > 0 {
 		metadata[scoresKey] = base64.StdEncoding.EncodeToString(update.Scores)
 	}
+	addReport(metadata, update.Report)
 	entries := map[string]any{metadataKey: metadata}
 	declared.addToMetadata(metadata)
 	for _, name := range h.listNamesByOffset() {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
@@ -16,6 +17,8 @@ type UpdateMetadata struct {
 	StepCount int
 	// Scores becomes codec.Trailer.Scores.
 	Scores []byte
+	// Report goes into the header that the node signs.
+	Report certificate.Report
 }
 
 // EncodeHeader returns the length field and the header of a float32 safetensors

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
@@ -78,6 +79,15 @@ func (l *Lab) Clone() *Lab {
 	clone.network = network{architecture: l.network.architecture}
 	clone.firstMoment, clone.secondMoment = slices.Clone(l.firstMoment), slices.Clone(l.secondMoment)
 	return &clone
+}
+
+// buildReport describes the last call of Train. An example predicts one token.
+func (l *Lab) buildReport() certificate.Report {
+	report := certificate.Report{TokenCount: uint64(l.StepCount * l.recipe.BatchSize), TrainingLoss: l.TrainingLoss}
+	if report.Validate() != nil {
+		report.TrainingLoss = 0
+	}
+	return report
 }
 
 // Train is a Producer that runs the recipe's local steps from task.Base, for a model of one fragment.

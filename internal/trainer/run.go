@@ -271,7 +271,7 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64, hashes genesis
 		update.values, err = r.produce(ctx, update.task)
 	}
 	if r.lab != nil && err == nil {
-		update.metadata = safetensors.UpdateMetadata{StepCount: r.model.StepCount, Scores: r.computeScores(ctx, round)}
+		update.metadata = safetensors.UpdateMetadata{StepCount: r.model.StepCount, Scores: r.computeScores(ctx, round), Report: r.lab.buildReport()}
 	}
 	return update, err
 }

@@ -13,11 +13,11 @@ import (
 
 const (
 	// batchBytes ends a batch of certificates. The round that crosses it has at most
-	// 720 KB, at genesis.MaxMembers, so a batch fits transport.MaxMessageBytes.
-	batchBytes     = 256 << 10
+	// 790 KB, at genesis.MaxMembers, so a batch fits transport.MaxMessageBytes.
+	batchBytes     = 224 << 10
 	maxBatchRounds = 512
 	// maxDecisionBytesPerMember covers a table entry and a signature.
-	maxDecisionBytesPerMember = 101
+	maxDecisionBytesPerMember = 101 + certificate.ReportSize
 )
 
 // Conflict is a validly certified decision that the node's history contradicts. It proves that more than a third of

@@ -29,6 +29,6 @@ func GetMaxOrdinaryEvents(config *genesis.Config) int {
 // GetMaxEnvelopeBytes bounds the length of an envelope, hints included.
 func GetMaxEnvelopeBytes(config *genesis.Config) int {
 	const perCreator = hintSize + 9 + 68 // hint, bitmap bit and increment, change approval
-	const perMember = 4 + 2*certificate.HeaderSize + 4 + MaxReasonBytes + genesis.MaxStripes/8
+	const perMember = 4 + 2*(certificate.HeaderSize+certificate.ReportSize) + 4 + MaxReasonBytes + genesis.MaxStripes/8
 	return min(2048+genesis.MaxAmendmentBytes+perCreator*len(config.FullNodes)+perMember*len(config.Members), envelopeBytesCap)
 }

@@ -1,6 +1,8 @@
 """The checks of the protocol's "Documents" section."""
 
 import json
+import struct
+import sys
 from typing import Any
 
 from jinhollow_verify.config import Config
@@ -27,6 +29,9 @@ _MODEL_KEYS = ("model_hash", "aggregate_root", "model_certificate")
 _STANDING_FIELD_SIZES = {"participant": 2, "reputation": 1, "harm": 1}
 _ACCEPT_KIND = 2
 _REPEAT_KIND = 5
+_REPORT_KEYS = ("tokens", "training_loss")
+_REPORT_FLAG = 0x80
+_MAX_TOKEN_COUNT = 1 << 40
 _EXCLUDE_KINDS = {"missing": 0, "rejected": 1, "equivocation": 3, "banned": 4}
 
 
@@ -124,16 +129,26 @@ def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
     return compute_hash(message)
 
 
+def _encode_code_and_report(code: int, value: Any) -> bytes:
+    """Return the byte `code`, followed by the report of a decision or a header if that has one."""
+    token_count, loss = (value.get(key, 0) for key in _REPORT_KEYS)
+    require(all(value.get(key) != 0 for key in _REPORT_KEYS), "tokens or training_loss is 0, expected an absent key")
+    require(type(token_count) is int and 0 <= token_count <= _MAX_TOKEN_COUNT, "tokens is not an integer up to 2^40")
+    require(type(loss) in (int, float) and abs(loss) <= sys.float_info.max, "training_loss is not a finite number")
+    return struct.pack(">BQd", code | _REPORT_FLAG, token_count, loss) if token_count or loss else bytes([code])
+
+
 def _encode_leaf(decision: Any, other_keys: tuple[str, ...] = ()) -> bytes:
     is_accept = isinstance(decision, dict) and decision.get("outcome") == "accept"
     value_key = "payload_hash" if is_accept else "reason"
-    optional_keys = ["repeat"] if is_accept else []
+    optional_keys = ["repeat", *_REPORT_KEYS] if is_accept else []
     check_keys(decision, "a decision", ["participant", "outcome", value_key, *other_keys], optional_keys)
     participant = encode_integer(decision["participant"], "participant", 4)
     if is_accept:
         require(decision.get("repeat", True) is True, "repeat is neither absent nor true")
         kind = _REPEAT_KIND if "repeat" in decision else _ACCEPT_KIND
-        return participant + bytes([kind]) + decode_hex(decision["payload_hash"], "payload_hash")
+        payload_hash = decode_hex(decision["payload_hash"], "payload_hash")
+        return participant + _encode_code_and_report(kind, decision) + payload_hash
     require(decision["outcome"] == "exclude", "outcome is neither accept nor exclude")
     require(decision["reason"] in list(_EXCLUDE_KINDS), f"reason is not one of {list(_EXCLUDE_KINDS)}")
     return participant + bytes([_EXCLUDE_KINDS[decision["reason"]]])
@@ -210,14 +225,14 @@ def _check_origin(config: Config, document: Any) -> str:
 def _encode_header(header: Any) -> tuple[str, bytes]:
     """Return the signing domain, and the signed bytes after the round."""
     claim_keys = ["value_digest", "repeat"] if isinstance(header, dict) and "value_digest" in header else []
-    check_keys(
-        header, "a header", ["participant", "round", "base_model_hash", "payload_hash", *claim_keys, "signature"]
-    )
+    required_keys = ["participant", "round", "base_model_hash", "payload_hash", *claim_keys, "signature"]
+    check_keys(header, "a header", required_keys, _REPORT_KEYS if claim_keys else ())
     content = b"".join(decode_hex(header[key], key) for key in ("base_model_hash", "payload_hash"))
     if not claim_keys:
         return "header", content
     require(isinstance(header["repeat"], bool), "repeat is neither true nor false")
-    return "header-v2", content + decode_hex(header["value_digest"], "value_digest", 16) + bytes([header["repeat"]])
+    value_digest = decode_hex(header["value_digest"], "value_digest", 16)
+    return "header-v2", content + value_digest + _encode_code_and_report(header["repeat"], header)
 
 
 def _check_evidence(config: Config, document: Any) -> str:
