@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"time"
@@ -43,12 +45,15 @@ type overview struct {
 	// Effect is a sentence if the updates of Round are not in the latest model.
 	Effect string          `json:"effect,omitempty"`
 	Graph  *node.RoundView `json:"graph"`
+	Run    runOverview     `json:"run"`
 }
 
 type memberSummary struct {
 	Name    string `json:"name"`
 	Full    bool   `json:"full,omitempty"`
 	Removed bool   `json:"removed,omitempty"`
+	// Activity is a key of ACTIVITIES in page/run.js.
+	Activity string `json:"activity"`
 }
 
 // timelineEntry gives the steps that the node observed, in seconds since the round opened.
@@ -71,7 +76,7 @@ type evidenceEntry struct {
 	IsFork      bool                `json:"is_fork"`
 }
 
-// getOverview takes the query parameter round, which defaults to the last decided one.
+// getOverview takes the query parameter round, which defaults to the last decided one, and lab, which defaults to the own.
 func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	config := s.node.GetConfig()
 	result := overview{
@@ -79,7 +84,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.GetTraffic()),
 	}
 	for _, member := range config.Members {
-		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed})
+		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, describeActivity(member)})
 	}
 	for _, timeline := range s.node.GetTimelines() {
 		result.Timelines = append(result.Timelines, summarizeTimeline(timeline))
@@ -91,6 +96,13 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	for _, document := range evidence[max(0, len(evidence)-maxOverviewEvidence):] {
 		result.Evidence = append(result.Evidence, evidenceEntry{document.Participant, document.Round, len(document.Events) > 0})
 	}
+
+	self := cmp.Or(result.Status.Participant, new(genesis.Participant))
+	lab, err := parseInteger("lab", cmp.Or(r.URL.Query().Get("lab"), fmt.Sprint(*self)), 16)
+	if err != nil {
+		return err
+	}
+	result.Run = s.summarizeRun(result.Status.FinalizedRound, genesis.Participant(lab))
 
 	result.Round = max(result.Status.DecidedRound, 1)
 	if text := r.URL.Query().Get("round"); text != "" {
@@ -118,6 +130,16 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	}
 	setCurrentHeader(w, result.Status.Current)
 	return writeJSON(w, result)
+}
+
+func describeActivity(member genesis.Member) string {
+	switch {
+	case member.Removed:
+		return "removed"
+	case member.GetWeight() == 0:
+		return "voter"
+	}
+	return "active"
 }
 
 func describeStandings(certified *certificate.Model) map[genesis.Participant]string {

@@ -40,7 +40,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 	o := &f.overview
 	o.Status.Participant, o.Status.Membership = new(genesis.Participant(1)), node.Member
 	for participant := range genesis.Participant(600) {
-		o.Members = append(o.Members, memberSummary{Name: fmt.Sprintf("lab-%d", participant)})
+		o.Members = append(o.Members, memberSummary{Name: fmt.Sprintf("lab-%d", participant), Activity: "active"})
 		value := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
 		o.Decisions = append(o.Decisions, certificate.NewDecisionEntry(participant, value))
 	}

@@ -100,8 +100,8 @@ func TestStatusPageInBrowser(t *testing.T) {
 	b.waitUntil(`$("#evidence-rows").textContent.includes("</title>") && $("#identity").textContent.includes("<img")`)
 	b.waitUntil(`!window.injected && !$("#injected") && $$("img").length === 1 && $$("script").length === 1`)
 
-	// 600 labs fit about one screen, and a phone does not scroll sideways.
-	b.waitUntil(`document.documentElement.scrollHeight < 1400 && document.documentElement.scrollWidth <= 1400`)
+	// 600 labs fit two screens, and a phone does not scroll sideways.
+	b.waitUntil(`document.documentElement.scrollHeight < 1700 && document.documentElement.scrollWidth <= 1400`)
 	b.saveScreenshot("desktop")
 	b.setViewport(390, 800)
 	b.waitUntil(`document.documentElement.scrollWidth <= 390`)

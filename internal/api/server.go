@@ -64,6 +64,7 @@ type Server struct {
 	recentRounds recentRoundCache
 	keyRefusal   keyRefusal
 	stepCounter  ledger.StepCounter
+	runSummary   runSummary
 }
 
 // NewServer returns the API of n. It accepts requests that carry one of tokens.

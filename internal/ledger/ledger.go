@@ -64,7 +64,8 @@ type Total struct {
 type Totals map[genesis.Participant]Total
 
 // Add counts entry. Entries are added in order of their rounds.
-func (t Totals) Add(entry Entry) {
-	sum := t[entry.Participant]
-	t[entry.Participant] = Total{entry.Participant, entry.Name, entry.PublicKey, sum.RoundCount + 1, sum.Credit + entry.Credit, sum.TokenCount + entry.TokenCount}
+func (t Totals) Add(entry Entry) { t[entry.Participant] = t[entry.Participant].addEntry(entry) }
+
+func (t Total) addEntry(entry Entry) Total {
+	return Total{entry.Participant, entry.Name, entry.PublicKey, t.RoundCount + 1, t.Credit + entry.Credit, t.TokenCount + entry.TokenCount}
 }

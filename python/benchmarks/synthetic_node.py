@@ -31,7 +31,7 @@ class ZeroFile(io.BufferedIOBase):
     """A safetensors file of zeros."""
 
     def __init__(self, shapes: dict[str, list[int]]) -> None:
-        self._header = io.BytesIO(next(iter(EncodedUpdate(shapes, 0, lambda _: iter(())))))
+        self._header = io.BytesIO(next(iter(EncodedUpdate(shapes, {}, lambda _: iter(())))))
 
     def readinto(self, buffer: Any) -> int:
         if not self._header.readinto(buffer):

@@ -27,7 +27,7 @@ lab = jinhollow.Lab(model, optimizer, dataset=data, steps_per_round=step_count, 
 
 for batch in islice(torch.utils.data.DataLoader(data, recipe.batch_size), arguments.rounds * step_count):
     loss = model(batch)
-    lab.record_loss(loss)  # Jinhollow
+    lab.record_loss(loss, batch.numel())  # Jinhollow
     optimizer.zero_grad()
     loss.backward()
     torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

@@ -99,7 +99,7 @@ class Loop:
             elif action == Action.BACK_UP:
                 self.schedule.record_backup(is_saved=True)
             elif action == Action.PUBLISH and (
-                sent := self.schedule.record_snapshot(self.now, has_changed=self.has_changed)
+                sent := self.schedule.record_snapshot(self.now, {}, has_changed=self.has_changed)
             ):
                 assert sent.round_number not in self.node.submissions
                 self.node.submissions[sent.round_number] = self.now, sent.step_count

@@ -14,6 +14,9 @@ from pretrained import compute_language_loss, create_language_model, export_dire
 from ranks import start_ranks
 from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, flatten_weights, run_labs, start_thread
 
+from jinhollow_verify import parse_genesis, verify_document
+
+BATCH_TOKEN_COUNT = 16 * 17  # as in task.py
 SCRIPT_DIRECTORY = REPOSITORY / "python" / "examples" / "stacks"
 STACKS = ["accelerate", "ddp", "fsdp2", "lightning", "peft", "trainer"]
 CHECKPOINT_PATTERNS = {"lightning": "lightning_logs/*/checkpoints/*.ckpt", "trainer": "checkpoints/checkpoint-*"}
@@ -77,6 +80,11 @@ def test_stack_trains_through_nodes(start_network: StartNetwork, binary: Path, t
     assert not torch.equal(exported, initial)
     losses = {entry["round"]: entry["training_loss"] for entry in client.get_json("/v1/losses")}
     assert 6 > losses[1] > losses[2] > losses[3] > 2
+    entries = nodes[1].create_client().get_json("/v1/ledger")["entries"][::4]
+    assert [entry["training_loss"] for entry in entries] == list(losses.values())
+    batch_count = {"peft": 1, "accelerate": 2 * RANK_COUNT}.get(stack, RANK_COUNT)
+    assert entries[0]["tokens"] == STEP_COUNT * batch_count * BATCH_TOKEN_COUNT
+    verify_document(parse_genesis((tmp_path / "network" / "genesis.toml").read_bytes()), client.get_round(1))
 
 
 @pytest.mark.parametrize("stack", CHECKPOINT_PATTERNS)

@@ -3,6 +3,7 @@
 import copy
 import hashlib
 import json
+import math
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -36,6 +37,8 @@ def generate_mutations(value: Any) -> Iterator[Any]:
             yield from ([*value[:index], mutation, *value[index + 1 :]] for mutation in generate_mutations(child))
     elif isinstance(value, int):
         yield from (value + 1, float(value))
+    elif isinstance(value, float):
+        yield from (math.nextafter(value, 0), math.nan, str(value))
     elif isinstance(value, str):
         yield ("1" if value[0] == "0" else "0") + value[1:]
     yield {}
@@ -94,6 +97,18 @@ def test_command_agrees_with_go_verifier(adversarial_run: AdversarialRun, binary
         # -S removes site-packages: the checker needs only the standard library.
         for command in ([sys.executable, "-S", "-m", "jinhollow_verify"], [binary, "verify"]):
             assert subprocess.call([*command, "--genesis", genesis_file, document_file]) == expected_code
+
+
+def test_reports_are_verified(binary: Path, tmp_path: Path) -> None:
+    with run_scenario(binary, tmp_path, "labs = 4\nfull_nodes = 4\nrounds = 0") as nodes:
+        client = nodes[0].create_client()
+        client.get_model(1, wait=TIMEOUT_SECONDS)
+        document = client.get_origin(1, 0)
+    genesis = parse_genesis((tmp_path / "network" / "genesis.toml").read_bytes())
+    assert document["tokens"] > 0 and document["training_loss"] > 0 and verify_document(genesis, document)
+    for mutation in generate_mutations(document):
+        with pytest.raises(InvalidDocumentError):
+            verify_document(genesis, mutation)
 
 
 def test_both_verifiers_check_fragment_hashes(binary: Path, tmp_path: Path) -> None:

@@ -49,7 +49,7 @@ def compute_update(model: nn.Module, base: Tensors, ties: dict[str, str] | None 
     for piece in fragment.pieces:
         transfers.snapshot.write_piece(piece, piece.read_shard(tensors[piece.key].detach()))
     downloaded = transfers.download_fragment(0, io.BytesIO(safetensors.torch.save(base)))
-    return safetensors.torch.load(bytes(transfers.encode_update(1, 0, downloaded, 0, "")))
+    return safetensors.torch.load(bytes(transfers.encode_update(1, 0, downloaded, {})))
 
 
 def draw_parts(generator: random.Random, module: torch.Tensor) -> tuple[torch.Tensor, Part]:

@@ -59,7 +59,7 @@ function createAxes(rounds, ticks, scaleX, scaleY, width) {
 }
 
 // Each series has a className, a label and points, a Map from round to value.
-function renderLineChart(id, allSeries, options) {
+export function renderLineChart(id, allSeries, options) {
   const container = getElement(id);
   const series = allSeries.filter(({ points }) => points.size > 0);
   if (series.length === 0) return replaceContent(container, [createNote(options.emptyText)]);
@@ -88,7 +88,7 @@ function renderLineChart(id, allSeries, options) {
   bindCursor(container, rounds, scaleX, () => renderLineChart(id, allSeries, options));
 }
 
-const listPoints = (entries, key) => new Map(entries.filter((entry) => entry[key] != null).map((entry) => [entry.round, entry[key]]));
+export const listPoints = (entries, key) => new Map(entries.filter((entry) => entry[key] != null).map((entry) => [entry.round, entry[key]]));
 
 // A light node does not see when other labs publish, so it cannot measure the sync time.
 export const getSyncMeasure = ({ full }) => (full

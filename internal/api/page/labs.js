@@ -43,11 +43,15 @@ export function listLabs(overview) {
   });
 }
 
+export function createSearchFilter(overview) {
+  const query = getElement("search").value.trim().toLowerCase();
+  return ({ participant }) => getName(overview, participant).toLowerCase().includes(query) || String(participant) === query;
+}
+
 // refusals maps a rejected lab to the most common reason that full nodes signed.
 export function renderLabs(overview, selectedLab, refusals) {
   const labs = listLabs(overview);
-  const query = getElement("search").value.trim().toLowerCase();
-  const isMatch = ({ participant }) => getName(overview, participant).toLowerCase().includes(query) || String(participant) === query;
+  const isMatch = createSearchFilter(overview);
   const getSelection = ({ participant }) => (participant === selectedLab ? "selected" : "");
   const groups = Object.keys(OUTCOMES)
     .map((outcome) => [outcome, labs.filter((lab) => lab.outcome === outcome)])

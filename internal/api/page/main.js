@@ -7,6 +7,7 @@ import { handleListKey } from "./keyboard.js";
 import { renderLabs } from "./labs.js";
 import { ExplanationLoader, fetchFromNode } from "./node.js";
 import { clearDownloadError, downloadEvidence, renderEvidence, renderNeighbors } from "./peers.js";
+import { renderRun } from "./run.js";
 import { formatTitle, renderAlerts, renderSummary } from "./summary.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -68,6 +69,7 @@ function renderDecisions() {
   renderRoundControls(overview);
   renderLabs(overview, selectedLab, listRefusals(overview));
   renderExplanation(overview);
+  renderRun(overview, selectedLab);
 }
 
 function renderPage() {
@@ -122,7 +124,8 @@ async function pollNode() {
   // A poll that replaces an unanswered one does not restart the timer.
   staleTimer ??= setTimeout(showStale, STALE_TIMEOUT_MS, `no response within ${STALE_TIMEOUT_MS / 1000} s`);
   try {
-    const overview = await (await fetchFromNode(`page/overview?round=${selectedRound ?? ""}`, controller)).json();
+    const path = `page/overview?round=${selectedRound ?? ""}&lab=${selectedLab ?? ""}`;
+    const overview = await (await fetchFromNode(path, controller)).json();
     if (controller.signal.aborted) return; // A later poll has started.
     showOverview(overview);
   } catch (error) {
@@ -172,6 +175,7 @@ roundField.addEventListener("change", ({ target: { valueAsNumber: round } }) =>
   selectRound(Number.isSafeInteger(round) && round > 0 ? round : null));
 getElement("follow").addEventListener("change", ({ target }) => selectRound(target.checked ? null : samples.at(-1).round));
 getElement("search").addEventListener("input", renderDecisions);
+getElement("run-order").addEventListener("change", renderDecisions);
 getElement("download").addEventListener("click", downloadEvidence);
 main.addEventListener("click", selectTarget);
 main.addEventListener("keydown", handleListKey);

@@ -17,7 +17,7 @@ lab = jinhollow.Lab(model, optimizer, dataset=sequences, steps_per_round=argumen
 for batch in iterate_batches(sequences, 2 * arguments.steps):
     with accelerator.accumulate(model):
         loss = model(batch, labels=batch).loss
-        lab.record_loss(loss)  # Jinhollow
+        lab.record_loss(loss, batch.numel())  # Jinhollow
         accelerator.backward(loss)
         optimizer.step()
         optimizer.zero_grad()

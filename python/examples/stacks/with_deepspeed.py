@@ -25,7 +25,7 @@ lab = jinhollow.Lab(engine, optimizer, dataset=sequences, steps_per_round=argume
 for batch in iterate_batches(sequences, arguments.steps):
     batch = batch.to(engine.device)
     loss = engine(batch, labels=batch).loss
-    lab.record_loss(loss)  # Jinhollow
+    lab.record_loss(loss, batch.numel())  # Jinhollow
     engine.backward(loss)
     engine.step()
 lab.close()  # Jinhollow

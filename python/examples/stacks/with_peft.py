@@ -14,7 +14,7 @@ sequences = jinhollow.RoundDataset(sequences)  # Jinhollow
 lab = jinhollow.Lab(model, optimizer, dataset=sequences, steps_per_round=arguments.steps_per_round)  # Jinhollow
 for batch in iterate_batches(sequences, arguments.steps):
     loss = model(batch, labels=batch).loss
-    lab.record_loss(loss)  # Jinhollow
+    lab.record_loss(loss, batch.numel())  # Jinhollow
     loss.backward()
     optimizer.step()
     optimizer.zero_grad()

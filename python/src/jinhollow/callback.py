@@ -1,6 +1,6 @@
 """What the callbacks of the training frameworks share."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -31,9 +31,13 @@ class CallbackLab(Lab):
             self.is_step_order_known = self.is_step_order_known or self._optimizers.learn_step_order()
             self._synchronize_or_record_end()
 
-    def report_training_loss(self, loss: float) -> None:
-        """Report a mean loss that the framework computed for the last update."""
-        self._report_loss(self.published_round, training_loss=loss)
+    def record_batch(self, batch: object) -> None:
+        """Record the tokens of an int64 tensor, or of a mapping with "input_ids" except those that it masks."""
+        inputs = batch if isinstance(batch, Mapping) else {"input_ids": batch}
+        tokens, mask = inputs.get("input_ids"), inputs.get("attention_mask")
+        if isinstance(tokens, torch.Tensor) and tokens.dtype == torch.int64:
+            has_mask = isinstance(mask, torch.Tensor) and mask.shape == tokens.shape
+            self.record_tokens(inputs["attention_mask"].count_nonzero() if has_mask else tokens.numel())
 
     def report_evaluation(self, loss: torch.Tensor | float) -> None:
         """Report the framework's validation loss if it is that of a certified model, and not of local weights."""

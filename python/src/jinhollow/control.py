@@ -119,6 +119,13 @@ class ControlGroup:
         """Return the largest `value` of any rank."""
         return self.find_maxima([value])[0]
 
+    def compute_sums(self, values: list[float]) -> list[float]:
+        """Return the sum over the ranks of each element."""
+        message = torch.tensor(values, dtype=torch.float64, device="cpu")
+        if self.is_connected:
+            _wait_for_work(self._backend.allreduce([message]))
+        return message.tolist()
+
     def meet_ranks(self, timeout: float) -> bool:
         """Wait until all ranks are inside this method, or for `timeout` seconds. Those that meet all get True.
 

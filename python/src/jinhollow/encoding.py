@@ -20,7 +20,6 @@ SLICE_ELEMENTS = 1 << 18
 """The number of values that are transferred at a time."""
 _LENGTH_BYTES = 8
 _VALUE_BYTES = 4
-_MAX_STEP_COUNT = 2**32 - 1
 
 
 class EncodedUpdate:
@@ -32,11 +31,10 @@ class EncodedUpdate:
     def __init__(
         self,
         shapes: Mapping[str, Sequence[int]],
-        step_count: int,
+        metadata: Mapping[str, object],
         iterate_values: Callable[[str], Iterator[torch.Tensor]],
-        scores: str = "",
     ) -> None:
-        header: dict[str, Any] = {"__metadata__": {"steps": str(min(step_count, _MAX_STEP_COUNT)), "scores": scores}}
+        header: dict[str, Any] = {"__metadata__": {key: str(value) for key, value in metadata.items()}}
         self._data_length = 0
         for name, shape in shapes.items():
             end = self._data_length + _VALUE_BYTES * math.prod(shape)

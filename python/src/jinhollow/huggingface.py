@@ -1,8 +1,11 @@
 """A callback for transformers.Trainer."""
 
 import inspect
+from collections.abc import Callable
+from functools import partial
 from typing import Any, cast
 
+import torch
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from jinhollow.callback import BaseCallback
@@ -28,7 +31,8 @@ class LabCallback(BaseCallback, TrainerCallback):
     evaluate every certified model.
     """
 
-    _reported_round = 0
+    _step_loss: torch.Tensor | float = 0.0
+    _trainer: Trainer | None = None
 
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -48,13 +52,30 @@ class LabCallback(BaseCallback, TrainerCallback):
         if (dataset := self._options.get("dataset")) is not None:
             dataset.set_default_rank(0, 1)  # The Trainer divides the batches among the ranks.
         self._open_lab(kwargs["model"], kwargs["optimizer"], [unwrap_scheduler(kwargs["lr_scheduler"])], log_metrics)
+        self._step_loss = 0.0
+        if self._trainer is not trainer:
+            # A callback gets the loss only when the Trainer logs, which is after the update has been published.
+            self._trainer = trainer
+            cast(Any, trainer).training_step = partial(self._run_batch, trainer.training_step)
+
+    def _run_batch(self, training_step: Callable[..., Any], model: Any, inputs: Any, *args: Any, **kwargs: Any) -> Any:
+        assert self.lab
+        self.lab.record_batch(inputs)
+        loss = training_step(model, inputs, *args, **kwargs)
+        self._step_loss = self._step_loss + loss.detach()  # It is already divided among the accumulated batches.
+        return loss
+
+    def on_pre_optimizer_step(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        assert self.lab
+        self.lab.record_loss(self._step_loss)
+        self._step_loss = 0.0
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         assert self.lab
         control.should_training_stop |= self.lab.has_run_ended
         self._close_if_stopping(control)
-        # The Trainer reveals its loss only when it logs.
-        control.should_log |= self.lab.published_round > self._reported_round
 
     def on_epoch_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -64,14 +85,8 @@ class LabCallback(BaseCallback, TrainerCallback):
     on_evaluate = on_save = on_epoch_end
 
     def on_log(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
-        if self.lab is None:
-            return
-        logs = kwargs["logs"]
-        if "loss" in logs and self.lab.published_round > self._reported_round:
-            self._reported_round = self.lab.published_round
-            self.lab.report_training_loss(float(logs["loss"]))
-        if "eval_loss" in logs:
-            self.lab.report_evaluation(logs["eval_loss"])
+        if self.lab and "eval_loss" in kwargs["logs"]:
+            self.lab.report_evaluation(kwargs["logs"]["eval_loss"])
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any

@@ -2,6 +2,7 @@
 
 import atexit
 import enum
+import math
 import os
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -39,6 +40,7 @@ from jinhollow.weightstate import Contents
 _EVALUATION_ERROR_SECONDS = 30.0
 # The time that a program's own handler has to stop the loop. That of transformers waits 3 s before its checkpoint.
 _HANDLER_SECONDS = 4.0
+_MAX_TOKEN_COUNT = 2**40
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
 Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
@@ -162,6 +164,7 @@ class Lab:
         self._timings: dict[int, Timings] = {}
         self._loss_sum: torch.Tensor | float = 0.0
         self._loss_count = 0
+        self._token_count: torch.Tensor | int = 0
         self._hooks: list[RemovableHandle] = []
         self._leader: Leader | None = None
         self._transfers: Transfers | None = None
@@ -216,14 +219,20 @@ class Lab:
         """The time that each round blocked this rank's training loop, by round."""
         return dict(self._timings)
 
-    def record_loss(self, loss: torch.Tensor | float) -> None:
-        """Add a step's loss to the mean that the node's status page shows for the round. It does not wait for a GPU."""
+    def record_loss(self, loss: torch.Tensor | float, token_count: torch.Tensor | int = 0) -> None:
+        """Add to the mean over all ranks that the next update reports, and call record_tokens. It awaits no GPU."""
+        self.record_tokens(token_count)
         self._loss_sum = self._loss_sum + (loss.detach().float().mean() if isinstance(loss, torch.Tensor) else loss)
         self._loss_count += 1
 
+    def record_tokens(self, token_count: torch.Tensor | int) -> None:
+        """Add to the sum over all ranks that the next update reports. Of ranks that share a batch, only one calls it."""
+        self._token_count = self._token_count + token_count
+
     def report_validation_loss(self, loss: torch.Tensor | float) -> None:
         """Show `loss` as the held-out loss of the last certified model. It must not be that of local weights."""
-        self._report_loss(self.round - 1, validation_loss=float(loss))
+        if self._leader:
+            self._leader.synchronizer.reporter.report_loss(self.round - 1, validation_loss=float(loss))
 
     def edit_weights(self) -> AbstractContextManager[None]:
         """Return a block without gradients in which the loop may change the trained weights, as to clamp or prune them.
@@ -415,9 +424,13 @@ class Lab:
     def _publish_update(self) -> None:
         self._control.call_deferred(self._check_selected_shard)
         has_changed = self._exchange.take_snapshot(self.round)
-        if self._call_leader(Leader.submit_snapshot, has_changed) and self._loss_count:
-            self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
-        self._loss_sum, self._loss_count = 0.0, 0
+        sums = self._control.compute_sums([float(self._loss_sum), self._loss_count, float(self._token_count)])
+        loss = sums[0] / sums[1] if sums[1] else math.nan
+        report = {"training_loss": loss} if math.isfinite(loss) else {}
+        if 0 < sums[2] <= _MAX_TOKEN_COUNT:  # The node would refuse the update.
+            report["tokens"] = int(sums[2])
+        self._call_leader(Leader.submit_snapshot, has_changed, report)
+        self._loss_sum, self._loss_count, self._token_count = 0.0, 0, 0
 
     def _check_selected_shard(self) -> None:
         self._selected_shard = selected = take_selected_shard() or self._selected_shard
@@ -507,7 +520,3 @@ class Lab:
     def _send_metrics(self, metrics: dict[str, float], round_number: int) -> None:
         if self._log_metrics:
             self._control.call_deferred(self._log_metrics, metrics, round_number)
-
-    def _report_loss(self, round_number: int, **losses: float) -> None:
-        if self._leader:
-            self._leader.synchronizer.reporter.report_loss(round_number, **losses)

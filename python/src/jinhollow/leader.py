@@ -39,12 +39,13 @@ class Leader:
             self.synchronizer.wait_for_change(view, _WAIT_SECONDS)
         return action
 
-    def submit_snapshot(self, has_changed: bool) -> bool:
-        """Complete Action.PUBLISH, and report whether the snapshot is being published."""
-        if submission := self.schedule.record_snapshot(time.monotonic(), has_changed=has_changed):
+    def submit_snapshot(self, has_changed: bool, report: dict[str, float]) -> None:
+        """Complete Action.PUBLISH."""
+        if submission := self.schedule.record_snapshot(time.monotonic(), report, has_changed=has_changed):
             logger.debug("round %d: publishing %d steps", submission.round_number, submission.step_count)
             self.synchronizer.submit_snapshot(submission)
-        return submission is not None
+            if "training_loss" in report:
+                self.synchronizer.reporter.report_loss(submission.round_number, training_loss=report["training_loss"])
 
     def record_backup(self, is_saved: bool) -> None:
         self.schedule.record_backup(is_saved=is_saved)

@@ -58,6 +58,10 @@ class LabCallback(BaseCallback, Callback):
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1
 
+    def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
+        assert self.lab
+        self.lab.record_batch(batch)
+
     def on_before_backward(self, trainer: Trainer, pl_module: LightningModule, loss: torch.Tensor) -> None:
         assert self.lab
         loss = loss.detach().float()

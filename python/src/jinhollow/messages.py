@@ -5,6 +5,7 @@ Each time is a value of time.monotonic().
 
 import enum
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -52,6 +53,8 @@ class Submission:
 
     round_number: int
     step_count: int
+    report: Mapping[str, float] = field(default_factory=dict)
+    """Further metadata of the update."""
 
 
 class UploadState(enum.Enum):

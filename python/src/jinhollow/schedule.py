@@ -3,6 +3,7 @@
 import copy
 import enum
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from jinhollow.errors import LabRemovedError, RunEndedError
@@ -111,13 +112,13 @@ class Schedule:
         self.weights.record_steps(step_count or 0, seconds)
         self._has_new_step = self._has_round_work = True
 
-    def record_snapshot(self, now: float, *, has_changed: bool) -> Submission | None:
+    def record_snapshot(self, now: float, report: Mapping[str, float], *, has_changed: bool) -> Submission | None:
         """Return the message for the synchronizer, or None if the snapshot is invalid or equals the base."""
         index = self.round.fragment_index
         if self.weights.contents == Contents.INVALID or not has_changed:
             self.weights.forget_steps(index)
             return None
-        self.submission = Submission(self.round.number, self.weights.fragments[index].step_count)
+        self.submission = Submission(self.round.number, self.weights.fragments[index].step_count, report)
         self._was_deferred = self.update != Update.PENDING
         self.update, self._snapshot_time = Update.SUBMITTED, now
         self.weights.record_snapshot(index)

@@ -28,6 +28,7 @@ _MIN_CANCELLED_UPLOAD_FRACTION = 1 / 4
 _MIN_STORED_BYTES_PER_SECOND = 50e6
 # A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
 _LAST_MODEL_TIMEOUT_SECONDS = 60.0
+_MAX_STEP_COUNT = 2**32 - 1
 
 
 def _list_hashes(status: Status) -> tuple[str, ...]:
@@ -222,9 +223,8 @@ class Synchronizer:
 
     def _publish_snapshot(self, open_round: Round, submission: Submission) -> None:
         index, scores = open_round.fragment_index, self._scorer.get_scores(open_round.number - len(self._bases))
-        update = self._transfers.encode_update(
-            open_round.number, index, self.view.bases[index], submission.step_count, scores
-        )
+        metadata = {"steps": min(submission.step_count, _MAX_STEP_COUNT), "scores": scores, **submission.report}
+        update = self._transfers.encode_update(open_round.number, index, self.view.bases[index], metadata)
 
         def upload_update() -> UploadState:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.

@@ -9,7 +9,7 @@ import itertools
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator, MutableMapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, MutableMapping, Sequence
 from concurrent import futures
 from contextlib import suppress
 from typing import NamedTuple
@@ -100,7 +100,7 @@ class Transfers:
         return base
 
     def encode_update(
-        self, round_number: int, fragment_index: int, base: Base, step_count: int, scores: str
+        self, round_number: int, fragment_index: int, base: Base, metadata: Mapping[str, object]
     ) -> EncodedUpdate:
         """Return `base` minus the snapshot, which must not change while the result is in use."""
         fragment, names = self._fragments[fragment_index], self._names[fragment_index]
@@ -114,7 +114,7 @@ class Transfers:
                     self._send_command(_COMMIT)
                 yield values
 
-        return EncodedUpdate(fragment.shapes, step_count, iterate_values, scores)
+        return EncodedUpdate(fragment.shapes, metadata, iterate_values)
 
     def stop(self, timeout: float = 5) -> None:
         """A rank above 0 waits for rank 0 to stop, or to send no command for `timeout` seconds."""
