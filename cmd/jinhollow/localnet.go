@@ -37,7 +37,8 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 
 type localnetCommand struct {
 	scenarioFlags
-	Directory string `placeholder:"DIR" help:"Directory for keys, logs and data (default: a temporary one, kept only after a failure)."`
+	Directory string             `placeholder:"DIR" help:"Directory for keys, logs and data (default: a temporary one, kept only after a failure)."`
+	Ports     localnet.PortRange `placeholder:"FIRST-LAST" help:"Loopback ports to listen on, of which a lab needs a little over two (default: 10000-32767)."`
 	reportFlags
 
 	Hosts      []string      `group:"Several hosts" placeholder:"HOST[:PORT]" help:"Hosts that share the nodes evenly. Run the same command on each."`
@@ -56,7 +57,7 @@ type localnetCommand struct {
 func (c *localnetCommand) Run(ctx context.Context) error {
 	options := localnet.Options{
 		Progress: os.Stdout, Placement: localnet.Placement{Hosts: c.Hosts, LightHosts: c.LightHosts, Index: c.HostIndex},
-		RecordPath: c.Record, Linger: c.Linger, StallTimeout: c.StallTimeout, ProfiledNodes: c.Profile, IsTraced: c.Trace, IsSampled: c.Sample, LogLevel: c.LogLevel,
+		Ports: c.Ports, RecordPath: c.Record, Linger: c.Linger, StallTimeout: c.StallTimeout, ProfiledNodes: c.Profile, IsTraced: c.Trace, IsSampled: c.Sample, LogLevel: c.LogLevel,
 	}
 	var err error
 	options.Scenario, err = c.loadScenario()

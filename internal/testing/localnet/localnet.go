@@ -30,6 +30,8 @@ type Options struct {
 	// Progress receives one line per round and per fault.
 	Progress  io.Writer
 	Placement Placement
+	// Ports holds every loopback port on which the run listens.
+	Ports PortRange
 	// RecordPath defaults to record.jsonl in Directory.
 	RecordPath string
 	// Linger is how long a host of a multi-host run keeps serving the other hosts after its nodes have finished.

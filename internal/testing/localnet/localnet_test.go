@@ -200,7 +200,7 @@ func TestRecordsOfSeveralHostsMerge(t *testing.T) {
 	}
 	t.Parallel()
 	const scenarioText = "labs = 6\nfull_nodes = 4\nrounds = 3\n[model]\ntrainer = 'synthetic'\n[[link]]\nround_trip = '10ms'"
-	lease, err := leasePorts(4)
+	lease, err := leasePorts(PortRange{}, 4)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -278,7 +278,7 @@ func TestPlacementSpreadsNodes(t *testing.T) {
 func TestPortLeasesAreDisjoint(t *testing.T) {
 	var addresses []string
 	for range 3 {
-		lease, err := leasePorts(40)
+		lease, err := leasePorts(PortRange{}, 40)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,18 +1,34 @@
 package localnet
 
 import (
+	"cmp"
 	"fmt"
 	"net"
+	"strconv"
+	"strings"
 )
 
 // Nodes need fixed ports, which stay theirs while they are down. These come in
 // blocks below the ephemeral range. A launcher owns a block while it listens on
 // the block's first port, so concurrent runs never share one.
-const (
-	firstLeasedPort = 10_000
-	lastLeasedPort  = 32_767
-	portBlockSize   = 32
-)
+const portBlockSize = 32
+
+var defaultPorts = PortRange{10_000, 32_767}
+
+// PortRange includes both ends. The zero value selects defaultPorts.
+type PortRange struct{ First, Last int }
+
+// UnmarshalText parses FIRST-LAST.
+func (r *PortRange) UnmarshalText(text []byte) error {
+	firstText, lastText, _ := strings.Cut(string(text), "-")
+	first, firstError := strconv.ParseUint(firstText, 10, 16)
+	last, lastError := strconv.ParseUint(lastText, 10, 16)
+	if firstError != nil || lastError != nil || first == 0 || first > last {
+		return fmt.Errorf("the port range is %q, expected FIRST-LAST with 1 <= FIRST <= LAST <= 65535", text)
+	}
+	*r = PortRange{int(first), int(last)}
+	return nil
+}
 
 type portLease struct {
 	addresses []string
@@ -21,15 +37,15 @@ type portLease struct {
 }
 
 // leasePorts reserves count free loopback addresses.
-func leasePorts(count int) (*portLease, error) {
-	lease := &portLease{}
-	for first := firstLeasedPort; first+portBlockSize <= lastLeasedPort && len(lease.addresses) < count; first += portBlockSize {
+func leasePorts(ports PortRange, count int) (*portLease, error) {
+	lease, ports := &portLease{}, cmp.Or(ports, defaultPorts)
+	for first := ports.First; first < ports.Last && len(lease.addresses) < count; first += portBlockSize {
 		guard, err := net.Listen("tcp", formatLoopbackAddress(first))
 		if err != nil {
 			continue
 		}
 		lease.guards = append(lease.guards, guard)
-		for port := first + 1; port < first+portBlockSize && len(lease.addresses) < count; port++ {
+		for port := first + 1; port < min(first+portBlockSize, ports.Last+1) && len(lease.addresses) < count; port++ {
 			if probe, err := net.Listen("tcp", formatLoopbackAddress(port)); err == nil {
 				probe.Close()
 				lease.addresses = append(lease.addresses, formatLoopbackAddress(port))
@@ -38,7 +54,7 @@ func leasePorts(count int) (*portLease, error) {
 	}
 	if len(lease.addresses) < count {
 		lease.release()
-		return nil, fmt.Errorf("found %d free ports from %d to %d, need %d", len(lease.addresses), firstLeasedPort, lastLeasedPort, count)
+		return nil, InputError{fmt.Errorf("found %d free ports from %d to %d, need %d; one port in %d reserves the others", len(lease.addresses), ports.First, ports.Last, count, portBlockSize)}
 	}
 	return lease, nil
 }

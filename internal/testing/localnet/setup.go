@@ -39,11 +39,11 @@ func (l *launcher) buildPlan() (err error) {
 		if l.plan.LocalNodes, l.plan.Addresses, err = l.Placement.assignNodes(s); err != nil {
 			return InputError{err}
 		}
-		l.ports, err = leasePorts(len(l.plan.LocalNodes))
+		l.ports, err = leasePorts(l.Ports, len(l.plan.LocalNodes)+1)
 	} else {
 		parameterLimit = recomputedParameterLimit
 		l.plan.LocalNodes, l.plan.Addresses = new(scenario.Set).ListBelow(s.Labs), make([]string, s.Labs)
-		l.ports, err = leasePorts(2 * s.Labs)
+		l.ports, err = leasePorts(l.Ports, 2*s.Labs+1)
 		for index := 0; index < s.Labs && err == nil; index++ {
 			if s.IsEverFull(index) {
 				l.plan.Addresses[index] = l.ports.takeAddress()
@@ -53,7 +53,7 @@ func (l *launcher) buildPlan() (err error) {
 	if err != nil {
 		return err
 	}
-	if l.listener, err = net.Listen("tcp", formatLoopbackAddress(0)); err != nil {
+	if l.listener, err = net.Listen("tcp", l.ports.takeAddress()); err != nil {
 		return err
 	}
 	l.plan.LauncherAddress = l.listener.Addr().String()
