@@ -10,14 +10,16 @@ COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /jinhollow ./cmd/jinhollow
 
 FROM python:3.12-slim AS trainer
-COPY python /opt/jinhollow
+COPY pyproject.toml /opt/jinhollow/
+COPY python /opt/jinhollow/python
 # PyTorch routes some CUDA operators, such as Llama's rotary embedding, to Triton, which compiles C at run time.
 RUN apt-get update && apt-get install --yes --no-install-recommends gcc libc6-dev && rm -rf /var/lib/apt/lists/*
 RUN pip install --no-cache-dir /opt/jinhollow transformers accelerate
+COPY --from=build /jinhollow /usr/local/bin/jinhollow
 # An arbitrary --user has no home directory and no name.
 ENV HOME=/tmp USER=trainer
 WORKDIR /work
-ENTRYPOINT ["python", "/opt/jinhollow/examples/train_pretrained.py"]
+ENTRYPOINT ["python", "/opt/jinhollow/python/examples/train_pretrained.py"]
 
 FROM scratch AS node
 COPY --from=build /jinhollow /jinhollow

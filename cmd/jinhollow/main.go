@@ -15,12 +15,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/jinhollow/jinhollow"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 )
 
 const (
-	version         = "0.4.0"
 	shutdownTimeout = 20 * time.Second
 
 	exitFailure    = 1 // The command ran and failed.
@@ -104,7 +104,7 @@ func runCommand(args []string) error {
 	options := []kong.Option{
 		kong.Name("jinhollow"),
 		kong.Description("Byzantine fault-tolerant federated training."),
-		kong.Vars{"version": "jinhollow " + version},
+		kong.Vars{"version": "jinhollow " + jinhollow.Version},
 		kong.BindSingletonProvider(newSignalContext),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 	}

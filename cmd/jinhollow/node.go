@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhollow/jinhollow"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/node"
@@ -75,7 +76,7 @@ func (c *nodeCommand) Run() error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	server := api.NewServer(running, tokens)
-	server.Version = version
+	server.Version = jinhollow.Version
 	group.Go(func() error { return server.Serve(ctx, apiListener) })
 	group.Go(func() (err error) {
 		select {

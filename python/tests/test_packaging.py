@@ -1,54 +1,76 @@
 import dataclasses
+import os
+import re
 import shutil
 import subprocess
 import sys
+import sysconfig
 import tomllib
+import venv
 from pathlib import Path
 
 import pytest
+from gpt import GPT, Recipe
 from localnet import REPOSITORY
-from support import StartNetwork
-from torch import nn
+from support import TIMEOUT_SECONDS
 
 import jinhollow
 
-PROGRAM = """
-import torch, jinhollow, jinhollow_verify
-model = torch.nn.Linear(64, 64)
-with jinhollow.Lab(model, torch.optim.SGD(model.parameters())) as lab:
-    print(lab.round, model.bias.sum().item(), jinhollow.__file__, jinhollow_verify.__file__)
-"""
+ELF_MACHINES = {"amd64": 62, "arm64": 183}
 
 
-def build_wheel(directory: Path) -> str:
-    """Build the wheel from the source distribution, as a package index's users get it."""
-    command = [sys.executable, "-m", "build", "--no-isolation", "--outdir", directory, REPOSITORY / "python"]
-    subprocess.run(command, check=True)
-    return str(next(directory.glob("*.whl")))
+def install_package(directory: Path, requirement: str | Path, search_path: str = os.environ["PATH"]) -> Path:
+    """Return the directory of the commands of a new environment, which shares this one's other packages."""
+    venv.create(directory)
+    next(directory.glob("lib/*/site-packages")).joinpath("shared.pth").write_text(sysconfig.get_path("purelib"))
+    pip_command = [directory / "bin" / "python", "-I", "-m", "pip", "install", "--no-cache-dir", "--no-index"]
+    pip_flags = ["--no-deps", "--no-build-isolation"]
+    subprocess.run([*pip_command, *pip_flags, requirement], env={**os.environ, "PATH": search_path}, check=True)
+    return directory / "bin"
+
+
+def build_release(directory: Path) -> str:
+    subprocess.run([REPOSITORY / "scripts" / "build-release.sh", directory], check=True)
+    subprocess.run(["sha256sum", "--check", "SHA256SUMS"], cwd=directory, check=True)
+    for architecture, machine in ELF_MACHINES.items():
+        assert (directory / f"jinhollow-{jinhollow.__version__}-linux-{architecture}").read_bytes()[18] == machine
+    return str(next(directory.glob(f"*{os.uname().machine}.whl")))
 
 
 def create_git_repository(directory: Path) -> str:
     """Commit a copy, so that the test covers the working tree."""
-    shutil.copytree(REPOSITORY / "python", directory / "python", ignore=shutil.ignore_patterns(".*", "__pycache__"))
-    for arguments in (["init"], ["add", "."], ["commit", "--no-gpg-sign", "--message=test"]):
+    shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns(".*", "__pycache__", "testdata", "dist"))
+    for arguments in (["init"], ["add", "."], ["commit", "--quiet", "--no-gpg-sign", "--message=test"]):
         subprocess.run(["git", "-c", "user.name=test", "-c", "user.email=", *arguments], cwd=directory, check=True)
-    return f"git+{directory.as_uri()}#subdirectory=python"
+    return f"git+{directory.as_uri()}"
 
 
 @pytest.mark.parametrize("source", ["wheel", "git"])
-def test_installed_package_loads_certified_weights(start_network: StartNetwork, tmp_path: Path, source: str) -> None:
-    requirement = (build_wheel if source == "wheel" else create_git_repository)(tmp_path / "source")
-    site_directory = tmp_path / "site"
-    pip_flags = ["--no-index", "--no-deps", "--no-build-isolation", "--target", site_directory]
-    subprocess.run([sys.executable, "-m", "pip", "install", *pip_flags, requirement], check=True)
-    model = nn.Linear(64, 64)
-    nn.init.ones_(model.bias)
-    environment = start_network(model)[0].get_environment() | {"PYTHONPATH": str(site_directory)}
+def test_installed_command_and_client_train_a_model(tmp_path: Path, source: str) -> None:
+    requirement = (build_release if source == "wheel" else create_git_repository)(tmp_path / "source")
+    commands = install_package(tmp_path / "environment", requirement)
+    shutil.rmtree(tmp_path / "source")
+    examples = shutil.copytree(REPOSITORY / "python" / "examples", tmp_path / "examples")
 
-    output = subprocess.check_output([sys.executable, "-c", PROGRAM], cwd=tmp_path, env=environment, text=True)
-    packages = [site_directory / name for name in ("jinhollow", "jinhollow_verify")]
-    assert output.split() == ["1", "64.0", *(str(package / "__init__.py") for package in packages)]
-    assert all((package / "py.typed").exists() for package in packages)
+    def run_command(*arguments: str | Path) -> str:
+        environment = {"PATH": str(commands), "JINHOLLOW_BINARY": str(commands / "jinhollow"), "OMP_NUM_THREADS": "1"}
+        return subprocess.check_output(arguments, cwd=tmp_path, env=environment, text=True, timeout=TIMEOUT_SECONDS)
+
+    program = "import jinhollow, jinhollow_verify; print(jinhollow.__version__, *jinhollow.__path__)"
+    version, package_directory = run_command("python", "-c", program).split()
+    assert run_command("jinhollow", "--version") == f"jinhollow {version}\n" and version == jinhollow.__version__
+    assert Path(package_directory).is_relative_to(tmp_path) and Path(package_directory, "py.typed").exists()
+    output = run_command("python", examples / "run_gpt.py", "--labs=4", "--rounds=2")
+    losses = [float(loss) for loss in re.findall(r"held-out loss ([0-9.]+)", output)]
+    assert losses[-1] < 0.8 * losses[0] and "round 2: 4 of 4 accepted" in output
+    jinhollow.load_model(GPT(Recipe()), tmp_path / "gpt.safetensors")
+
+
+def test_client_installs_from_its_directory_without_go(tmp_path: Path) -> None:
+    commands = install_package(tmp_path, REPOSITORY / "python", search_path="")
+    assert next(tmp_path.glob("lib/*/site-packages/jinhollow/lab.py"))
+    result = subprocess.run([commands / "jinhollow"], capture_output=True, text=True, check=False)
+    assert result.returncode == 1 and "go was not on PATH" in result.stderr
 
 
 def test_no_dataclass_has_default_that_python_3_11_refuses() -> None:
@@ -66,5 +88,5 @@ def test_no_dataclass_has_default_that_python_3_11_refuses() -> None:
 
 def test_dependencies_include_torch_extra_of_safetensors() -> None:
     """safetensors.torch 0.7.0 imports `packaging`, which only that extra requires."""
-    dependencies = tomllib.loads((REPOSITORY / "python" / "pyproject.toml").read_text())["project"]["dependencies"]
+    dependencies = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]["dependencies"]
     assert any(requirement.startswith("safetensors[torch]") for requirement in dependencies)

@@ -1,5 +1,7 @@
 """Join a Jinhollow federated training run from a PyTorch training loop. See docs/python.md."""
 
+from pathlib import Path
+
 from jinhollow.client import Client, Status
 from jinhollow.dataset import RoundDataset
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
@@ -10,7 +12,7 @@ from jinhollow.shard import Shard
 from jinhollow.waiter import get_shard
 from jinhollow.weights import load_model, save_model
 
-__version__ = "0.4.0"
+__version__ = Path(__file__).with_name("VERSION").read_text().strip()
 __all__ = [
     "ApiError",
     "Client",

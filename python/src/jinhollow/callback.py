@@ -33,7 +33,7 @@ class CallbackLab(Lab):
 
     def record_batch(self, batch: object) -> None:
         """Record the tokens of an int64 tensor, or of a mapping with "input_ids" except those that it masks."""
-        inputs = batch if isinstance(batch, Mapping) else {"input_ids": batch}
+        inputs: Any = batch if isinstance(batch, Mapping) else {"input_ids": batch}
         tokens, mask = inputs.get("input_ids"), inputs.get("attention_mask")
         if isinstance(tokens, torch.Tensor) and tokens.dtype == torch.int64:
             has_mask = isinstance(mask, torch.Tensor) and mask.shape == tokens.shape
