@@ -83,8 +83,9 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		Status: s.buildStatus(r.Context()), NetworkName: config.Name, Period: s.node.GetStatus().Period.Seconds(),
 		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.GetTraffic()),
 	}
-	for _, member := range config.Members {
-		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, describeActivity(member)})
+	activity := result.Status.activity
+	for participant, member := range config.Members {
+		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, describeActivity(member, activity.Get(genesis.Participant(participant)))})
 	}
 	for _, timeline := range s.node.GetTimelines() {
 		result.Timelines = append(result.Timelines, summarizeTimeline(timeline))
@@ -132,14 +133,14 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, result)
 }
 
-func describeActivity(member genesis.Member) string {
+func describeActivity(member genesis.Member, activity certificate.LabActivity) string {
 	switch {
 	case member.Removed:
 		return "removed"
 	case member.GetWeight() == 0:
 		return "voter"
 	}
-	return "active"
+	return string(activity.State())
 }
 
 func describeStandings(certified *certificate.Model) map[genesis.Participant]string {

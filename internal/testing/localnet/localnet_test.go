@@ -229,7 +229,7 @@ func TestRecordsOfSeveralHostsMerge(t *testing.T) {
 
 func TestHostEndsWhenFaultsHaveKilledAllItsNodes(t *testing.T) {
 	t.Parallel()
-	lease, err := leasePorts(4)
+	lease, err := leasePorts(PortRange{}, 4)
 	if err != nil {
 		t.Fatal(err)
 	}
