@@ -34,4 +34,4 @@ On 40 networks that no choice rested on, the plain adversaries gave 0; 0; 1.20 b
 The reservation gains little in small networks. With 16 to 31 full nodes (18 networks) it took the copies from 1.42 to 1.33, and against liars from 1.88 to 1.73.
 
 **The limit.** A lab cannot tell k liars from its m - k correct neighbours, so it may have to send m / (m - k) copies. Full nodes cannot tell that from a lab that drips with one accomplice,
-so no rule of theirs can excuse it. The longer lead would cover it. It was not taken, because every lab would publish half an upload earlier in every round, which the sync time pays.
+so no rule of theirs can excuse it. A longer lead covers it, and [labs whose upload takes over 16 s now have one](bugs/bug-lying-receivers-start-a-backoff.md).

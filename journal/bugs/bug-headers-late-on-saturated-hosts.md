@@ -40,6 +40,10 @@ The history checker still measures the 60 s and the timely updates from the time
 **Limit.** The deadline events of f+1 nodes end the wait, so it does not help a lab whose host alone is saturated. That lab doubles its lead. On real processes, the deadlines moved by 2 to 5 s in the median;
 with about 50 nodes per core, one of 75 labs still missed one.
 
+**The first round had no margin.** The publishes cause the lag, so its average was still rising at the deadline, at 17 to 29 ms. And the limit of a fifth of the grace period is 2.25 s at a period of 30 s, although
+the CPU's delay does not shrink with the period. The postponement now starts at 10 ms and reaches half of the grace period, up to 9 s. Of the seeds of the test below, 2 of 60 lost an update before, 6 of 120 with the
+earlier start alone, 2 of 120 with the higher limit alone, and 0 of 120 with both (`TestFirstSaturatedRoundLosesNoTimelyUpdate`).
+
 **Open.** In [22 rounds of 150 real nodes](bug-floods-on-saturated-cores.md#lost-updates-and-flooders-below-the-budget), 1 of 2,418 honest updates was `missing`, in a first round without a flood. Those labs publish as late as 1.5 s before
 the deadline, whatever the advice. That loss was not traced. The node may not have measured a lag yet.
 

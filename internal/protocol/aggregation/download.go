@@ -348,11 +348,13 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 		}
 	}
 	sources := m.announcer.sources
-	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) && !m.isSlow(s.id) })
+	// On overloaded links all light nodes find the same sources slow, so a long download needs those too.
+	isAvoided := func(s *source) bool { return m.now < d.startedAt+m.timing.CallTimeout && m.isSlow(s.id) }
+	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) && !isAvoided(s) })
 	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+m.timing.PollInterval))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
-		if m.isSlow(s.id) && (isAnnounced || !isSearching) {
+		if isAvoided(s) && (isAnnounced || !isSearching) {
 			continue
 		}
 		if s.contains(d.blob) || (isWidelyHeld && (!isAnnounced || isSearching)) {

@@ -62,9 +62,11 @@ func (a *advisor) recordUpload(own *publication) {
 	a.machine.measurements.addLead(a.getUploadLead(duration))
 }
 
-// getUploadLead returns the lead for an upload that takes duration, which may take half as long again.
+// getUploadLead returns the lead for an upload that takes duration, which may take half as long again. Faulty receivers that are
+// half of the neighbours make it take 9/4 as long, which must not start a backoff (journal/withholding-receivers.md).
 func (a *advisor) getUploadLead(duration time.Duration) time.Duration {
-	return a.timing.PublishMargin() + max(duration-a.timing.PublishMargin()/2, 0)*3/2
+	duration = max(duration-a.timing.PublishMargin()/2, 0)
+	return a.timing.PublishMargin() + max(duration*3/2, duration*9/4-a.timing.MaxHoldTime())
 }
 
 // GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time for the longest

@@ -197,12 +197,13 @@ func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 func TestFirstAdviceCountsOnASixthOfTheDeclaredCapacities(t *testing.T) {
 	f := newFixture(t, true, 1000, func(file *genesis.File) {
 		for index := range fullNodeCount {
-			file.Members[index].CapacityMbit = 50
+			file.Members[index].CapacityMbit = 45
 		}
+		file.Settings.RoundPeriod *= 2
 	})
-	// The transfer takes 11 s at the declared capacities, and the lab's own upload needs a lead of 46 s.
-	if lead := f.GetPublishLead(); lead < 50*time.Second || lead > 55*time.Second {
-		t.Errorf("the lead is %v, expected 50 to 55 s for a transfer of 68 s", lead)
+	// The transfer takes 13 s at the declared capacities, and the lab's own upload needs a lead of 59 s.
+	if lead := f.GetPublishLead(); lead < 60*time.Second || lead > 65*time.Second {
+		t.Errorf("the lead is %v, expected 60 to 65 s for a transfer of 75 s", lead)
 	}
 }
 

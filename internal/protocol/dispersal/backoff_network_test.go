@@ -100,3 +100,29 @@ adversary = [{kind = "censor", nodes = "0-1", victims = "7-9"}]
 		}
 	}
 }
+
+// Two of 7 nodes refuse every update, so each needs the approval of a slow node. See journal/bugs/bug-faulty-refusals-end-the-wait-for-slow-nodes.md.
+func TestFaultyRefusalsBesideSlowNodesCostNoUpdateAndNoBackoff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	const format = `
+seed = %d
+labs = 40
+full_nodes = 7
+genesis = {round_period = "2m", link_mbit = 1000}
+model = {parameters = 40_000_000, trainer = "synthetic"}
+publish = [{before_deadline = "4s"}]
+host = [{false_refusal_rate = 0.0}, {nodes = "0-1", false_refusal_rate = 1.0}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}, {nodes = "2-3", download_mbit = 3.8}]
+`
+	// In seed 2 the slow nodes need longer than the grace period.
+	for seed, minCount := range map[int]int{2: 25, 3: 40} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			report := simulateScenario(t, 2, fmt.Sprintf(format, seed))
+			if len(report.Rounds) != 2 || report.Rounds[0].TimelyHonestAcceptedCount < minCount {
+				t.Errorf("the violations are %v, expected 2 rounds and %d accepts in the first", report.Violations, minCount)
+			}
+		})
+	}
+}

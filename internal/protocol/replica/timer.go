@@ -42,7 +42,7 @@ func (r *Replica) followLag() {
 		return
 	}
 	if round.consensus.Load.FallbackLag = r.catchUp.GetLag(); round.state == stateOpen {
-		round.postponement = r.getSchedule().SaturationDelay(max(round.consensus.GetLag(), r.catchUp.GetLag()))
+		round.postponement = r.getSchedule().DeadlinePostponement(max(round.consensus.GetLag(), r.catchUp.GetLag()))
 		round.consensus.PostponeDeadline(r.now, round.postponement)
 	}
 }

@@ -38,7 +38,7 @@ type Outcome struct {
 	CountRefusals func(genesis.Participant) int
 	// IsContested reports whether so many audits have refused an update that the correct nodes alone may not approve it.
 	IsContested func(genesis.Participant) bool
-	// IsOverloaded says that overload has lengthened the round's period.
+	// IsOverloaded says that a recent round was overloaded.
 	IsOverloaded bool
 }
 

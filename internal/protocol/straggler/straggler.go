@@ -79,7 +79,7 @@ type wait struct {
 	// idleFor is the time since the last progress, without that of SupplyQueued.
 	idleFor time.Duration
 	// heldFor is the time of SupplyLacking after the deadline, while the node had most labs' updates. undecidedFor is that
-	// of SupplyComplete and SupplyDisputed.
+	// of SupplyComplete and SupplyDisputed since another update was last resolved.
 	heldFor, undecidedFor time.Duration
 }
 
@@ -127,8 +127,16 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 		// With a shorter one, the updates whose audit waits for a keyless one would keep that from ever stalling.
 		idleTimeout = max(r.Timeout, r.LongTimeout)
 	}
+	isResolving := false
+	for index, supply := range supplies {
+		isResolving = isResolving || supply == SupplyNone && r.waits[index].supply != SupplyNone
+	}
 	for index, supply := range supplies {
 		w := &r.waits[index]
+		// Slower nodes give their verdicts update by update, and this one's turn is yet to come.
+		if isResolving {
+			w.hasProgressed, w.undecidedFor = w.hasProgressed || supply == SupplyComplete, 0
+		}
 		// In a backoff only the node's own download counts as progress, because faulty nodes can feign that of others.
 		hasProgressed := w.hasProgressed && (!w.isInBackoff || supply.isIncomplete())
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.

@@ -52,6 +52,7 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "a busy link stops the clock", timelines: "llqqqqll", expected: "AAAAAASX"},
 		{name: "a busy link only delays the stall of an unseen update", timelines: "uuuull", expected: "AAAASX"},
 		{name: "verdicts get the long timeout", timelines: "cccccc", expected: "AAAASX"},
+		{name: "another update's verdicts restart the long timeout", timelines: "ccccccccccc cccc.......", expected: "AAAAAAAAASX AAAAAAAAAAA"},
 		{name: "a dispute gets a whole timeout", timelines: "ccccddddd", expected: "AAAAAAASX"},
 		{name: "long timeout before the deadline", timelines: "llllll", expected: "AAAASX", deadlineSeconds: 9},
 		{name: "the deadline ends the long timeout", timelines: "lllll", expected: "AAASX", deadlineSeconds: 3},

@@ -42,6 +42,12 @@ func (s Schedule) HeaderSpread() time.Duration {
 	return min(s.Dissemination()+400*time.Millisecond, s.Period/16)
 }
 
+// DeadlinePostponement is what a lag adds to a full node's deadline: up to 9 s. It starts with the overload and not at StallLag, because
+// the labs' publishes cause the lag, whose average is still rising at the deadline (journal/bugs/bug-headers-late-on-saturated-hosts.md).
+func (s Schedule) DeadlinePostponement(lag time.Duration) time.Duration {
+	return min(150*max(lag-preemptionInterval, 0), s.Grace()/2, MaxGrace/5)
+}
+
 // MinGraceStep is the least time from when a quorum has ended a step of the grace period to the end of the next: 13.3 s.
 // It applies after a network fault, and leaves that fault's recovery a part of FinalityBound.
 func (s Schedule) MinGraceStep() time.Duration { return s.Scale(40*time.Second) / GraceStepCount }

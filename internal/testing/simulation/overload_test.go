@@ -204,3 +204,31 @@ fault = [{kind = "pause", nodes = "0-1", round = 2, offset = "110s", duration = 
 		t.Errorf("node 2 suspends %q in round 2, expected a release and then both flooders", lists)
 	}
 }
+
+// The uplinks need 96 s for the light nodes' aggregates. Seed 1 took 199 s, and seed 4 started a backoff before the period had doubled.
+// See journal/bugs/bug-overload-halves-the-sources-of-the-aggregate.md.
+func TestOverloadedNetworkServesTheAggregateThroughAllUplinks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 30 labs for 4 rounds")
+	}
+	for _, seed := range []int{1, 4} {
+		report := parseScenarioRun(t, fmt.Sprintf(`
+seed = %d
+labs = 30
+full_nodes = 4
+rounds = 4
+genesis = {round_period = "2m", link_mbit = 250}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{advised = true}]
+link = [{upload_mbit = 3.2, download_mbit = 3.2, round_trip = "100ms"}, {nodes = "light", upload_mbit = 25, download_mbit = 50, inbound = false}]
+`, seed)).run(t.Context())
+		if len(report.Rounds) != 4 {
+			t.Errorf("seed %d: %d of 4 rounds have finished: %v", seed, len(report.Rounds), report.Violations)
+		}
+		for _, round := range report.Rounds {
+			if seconds := round.DeadlineToModelSeconds.Max - round.DeadlineToDecisionSeconds.Max; seconds > 135 {
+				t.Errorf("seed %d: the last model of round %d follows the decision by %.0f s, expected at most 135 s", seed, round.Round, seconds)
+			}
+		}
+	}
+}

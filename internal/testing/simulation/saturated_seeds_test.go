@@ -40,6 +40,18 @@ func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
 	})
 }
 
+// Seed 40 needs the postponement of the deadline to start at a lower lag, and seed 25 needs it to last longer.
+func TestFirstSaturatedRoundLosesNoTimelyUpdate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	for _, seed := range []uint64{25, 40} {
+		if err := checkSaturatedSeed(t, seed, 0.002, nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // See journal/bugs/bug-saturated-cpus-empty-a-round.md.
 func TestLowestCPUSpeedDoesNotEmptyARound(t *testing.T) {
 	if testing.Short() {
