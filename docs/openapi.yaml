@@ -56,8 +56,10 @@ paths:
   /v1/recipe:
     get:
       operationId: getRecipe
-      summary: The recipe file to which the genesis file commits.
-      parameters: [{$ref: "#/components/parameters/Wait"}]
+      summary: A round's recipe, from the genesis file or from a vote.
+      parameters:
+        - {name: round, in: query, description: The default is the open round. A vote can still change the recipe of a later one., schema: {$ref: "#/components/schemas/Count"}}
+        - {$ref: "#/components/parameters/Wait"}
       responses:
         "200":
           description: The file, unchanged.
@@ -471,6 +473,15 @@ components:
     Hashes: {type: array, items: {$ref: "#/components/schemas/Hash"}}
     Signature: {type: string, pattern: "^[0-9a-f]{128}$"}
 
+    NextRecipe:
+      type: object
+      description: Absent unless a vote has scheduled a recipe for a later round.
+      additionalProperties: false
+      required: [first_round, hash, bytes]
+      properties:
+        first_round: {$ref: "#/components/schemas/Count"}
+        hash: {$ref: "#/components/schemas/Hash"}
+        bytes: {$ref: "#/components/schemas/Count"}
     Activity:
       type: array
       description: The labs that are joining or inactive, or whose last entry is `missing`, in ascending order.
@@ -556,6 +567,9 @@ components:
         weight: {$ref: "#/components/schemas/Count", description: This lab's weight in the roster.}
         total_weight: {$ref: "#/components/schemas/Count"}
         activity: {enum: [active, joining, inactive], description: This lab's state in the open round. Absent if it has no weight.}
+        recipe_hash: {$ref: "#/components/schemas/Hash", description: Of the open round's recipe.}
+        recipe_round: {$ref: "#/components/schemas/Count", description: The first round that had it.}
+        next_recipe: {$ref: "#/components/schemas/NextRecipe"}
         active_weight: {$ref: "#/components/schemas/Count", description: The weight of the labs that are neither joining nor inactive.}
         required_weight: {$ref: "#/components/schemas/Count", description: The accepted weight that moves the model.}
         last_rollback_unknown: {type: boolean, description: "True if the archive was unreadable or too slow, so that `last_rollback` and `undone` may be missing or outdated."}
@@ -635,6 +649,9 @@ components:
                 name: {type: string}
                 first_row: {$ref: "#/components/schemas/Count"}
                 row_count: {$ref: "#/components/schemas/Count"}
+        recipe_hash: {$ref: "#/components/schemas/Hash", description: Of the open round's recipe.}
+        recipe_round: {$ref: "#/components/schemas/Count", description: The first round that had it.}
+        next_recipe: {$ref: "#/components/schemas/NextRecipe"}
         activity: {$ref: "#/components/schemas/Activity", description: At the start of the open round.}
         addresses:
           type: object

@@ -13,8 +13,20 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// MaxAmendmentBytes bounds the text of an Amendment.
-const MaxAmendmentBytes = 16 << 10
+const (
+	// MaxAmendmentBytes bounds the text of an Amendment. It fits the entries of 600 full nodes.
+	MaxAmendmentBytes = 128 << 10
+	// ShortAmendmentBytes is that bound before RuleRecipeChanges.
+	ShortAmendmentBytes = 16 << 10
+)
+
+// MaxAmendmentBytes returns the bound on the text of an amendment of c.
+func (c *Config) MaxAmendmentBytes() int {
+	if c.Settings.Has(RuleRecipeChanges) {
+		return MaxAmendmentBytes
+	}
+	return ShortAmendmentBytes
+}
 
 // Limits on the argument of Settings.Override, far above what Settings has. Its encoding repeats the path of each value.
 const (
@@ -39,6 +51,7 @@ type Amendment struct {
 	// Unban lifts the bans of these labs, and pardons their offences so far.
 	Unban    []Participant `toml:"unban,omitempty"`
 	Rollback *Rollback     `toml:"rollback,omitempty"`
+	Recipe   *RecipeChange `toml:"recipe,omitempty"`
 	// Settings holds the keys of Settings that change.
 	Settings map[string]any `toml:"settings,omitempty"`
 }
@@ -85,8 +98,13 @@ func (c *Config) AmendedDigest(text []byte, firstRound uint64) signing.Hash {
 
 // Amend returns the Config that the Amendment in text makes of c, in force from firstRound.
 func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
-	if err := checkRange("amendment size in bytes", len(text), 1, MaxAmendmentBytes); err != nil {
+	if err := checkRange("amendment size in bytes", len(text), 1, c.MaxAmendmentBytes()); err != nil {
 		return nil, err
+	}
+	if len(text) > ShortAmendmentBytes {
+		if err := checkStructureSize(text); err != nil {
+			return nil, err
+		}
 	}
 	if err := checkUnknownKeyCount[Amendment](text); err != nil {
 		return nil, err
@@ -100,16 +118,16 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 		Digest:     c.AmendedDigest(text, firstRound),
 		FirstRound: firstRound,
 		Name:       c.Name, Settings: c.Settings, Model: c.Model, Members: slices.Clone(c.Members),
-		Unbanned: amendment.Unban, Rollback: amendment.Rollback,
+		Unbanned: amendment.Unban, Rollback: amendment.Rollback, RecipeChange: amendment.Recipe,
 	}
 	var named Settings
-	if err := cmp.Or(next.amendMembers(amendment), next.Settings.Override(amendment.Settings), named.Override(amendment.Settings)); err != nil {
+	if err := cmp.Or(next.amendMembers(amendment), next.amendRecipes(c, amendment.Recipe), next.Settings.Override(amendment.Settings), named.Override(amendment.Settings)); err != nil {
 		return nil, err
 	}
 	if (amendment.Description != "" || len(amendment.Cancel) > 0) && !c.Settings.Has(RuleSurvivingProposals) {
 		return nil, errors.New("description and cancel need protocol_version = 5 to be in force")
 	}
-	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil || len(amendment.Cancel) > 0
+	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil || len(amendment.Cancel) > 0 || amendment.Recipe != nil
 	// An omitted audit threshold of release 0.2.0 is zero here, but setting it to zero was a change there.
 	mayChangeThreshold := !next.Settings.Has(RuleWeights) && amendment.Settings["audit"] != nil
 	if !hasAction && !mayChangeThreshold && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {

@@ -16,19 +16,21 @@ const (
 	maxParseErrorBytes      = 64 << 10
 )
 
-// repeatToLimit returns prefix, as many numbered copies of format as fit in an amendment, and suffix.
-func repeatToLimit(prefix, format, suffix string) string {
-	text := prefix
+// repeatToSize returns prefix, as many numbered copies of format as fit in size bytes, and suffix.
+func repeatToSize(size int, prefix, format, suffix string) string {
+	var text strings.Builder
+	text.WriteString(prefix)
 	for index := int64(0); ; index++ {
 		part := strings.ReplaceAll(format, "N", fmt.Sprintf("%x", index))
-		if len(text)+len(part)+len(suffix) > genesis.MaxAmendmentBytes {
-			return text + suffix
+		if text.Len()+len(part)+len(suffix) > size {
+			return text.String() + suffix
 		}
-		text += part
+		text.WriteString(part)
 	}
 }
 
-func buildCostlyAmendments() map[string]string {
+func buildCostlyAmendments(size int) map[string]string {
+	repeatToLimit := func(prefix, format, suffix string) string { return repeatToSize(size, prefix, format, suffix) }
 	longName := strings.Repeat("n", 5400)
 	texts := map[string]string{
 		"table header":            repeatToLimit("[settings", ".a", "]"),
@@ -42,6 +44,8 @@ func buildCostlyAmendments() map[string]string {
 		"one unknown prefix":      repeatToLimit("add=[{", "x.N=1,", "y=1}]"),
 		"syntax error at the end": repeatToLimit("", "N=1\n", "="),
 		"redefinition at the end": repeatToLimit("", "N=1\n", "a=2"),
+		"empty members":           repeatToLimit("add=[", "{},", "]"),
+		"repeated known keys":     repeatToLimit("", "[[add]]\nname='N'\nfull=true\n", ""),
 		"members":                 repeatToLimit("", "[[add]]\n", ""),
 		"absent participants":     repeatToLimit("remove=[", "9,", "]"),
 		"unknown keys of inline":  repeatToLimit("add=[", "{a=1},", "]"),
@@ -50,6 +54,7 @@ func buildCostlyAmendments() map[string]string {
 		texts[table+"dotted key"] = repeatToLimit(table, "a.", "a=1")
 		texts[table+"keys"] = repeatToLimit(table, "N=1\n", "")
 		texts[table+"nested arrays"] = table + "a=" + strings.Repeat("[", 8000) + strings.Repeat("]", 8000)
+		texts[table+"longest nested arrays"] = repeatToLimit(table+"a=", "[", "")
 		texts[table+"nested tables"] = table + "a=" + strings.Repeat("{a=", 4000) + "1" + strings.Repeat("}", 4000)
 	}
 	return texts
@@ -71,8 +76,10 @@ func TestAmendmentOfAnyShapeIsCheapToRefuse(t *testing.T) {
 		t.Skip("slow test")
 	}
 	config := testnetwork.New(4, 4).Config
-	for name, text := range buildCostlyAmendments() {
-		t.Run(name, func(t *testing.T) { requireCheapPreview(t, config, text) })
+	for _, size := range []int{genesis.ShortAmendmentBytes, genesis.MaxAmendmentBytes} {
+		for name, text := range buildCostlyAmendments(size) {
+			t.Run(fmt.Sprint(size, name), func(t *testing.T) { requireCheapPreview(t, config, text) })
+		}
 	}
 }
 
@@ -84,7 +91,8 @@ func FuzzAmendmentCost(f *testing.F) {
 	config := testnetwork.New(4, 4).Config
 	f.Fuzz(func(t *testing.T, prefix, format, suffix string) {
 		if format != "" {
-			requireCheapPreview(t, config, repeatToLimit(prefix, format, suffix))
+			requireCheapPreview(t, config, repeatToSize(genesis.ShortAmendmentBytes, prefix, format, suffix))
+			requireCheapPreview(t, config, repeatToSize(genesis.MaxAmendmentBytes, prefix, format, suffix))
 		}
 	})
 }

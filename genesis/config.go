@@ -26,6 +26,11 @@ type Config struct {
 	Unbanned []Participant
 	Rollback *Rollback
 
+	// RecipeChange is that of the same Amendment, or nil.
+	RecipeChange *RecipeChange
+	// votedRecipes is in ascending order of FirstRound.
+	votedRecipes []Recipe
+
 	// holders is indexed by Participant. Every round since firstTicketRound has had tickets, if this Config has them.
 	holders          []holderState
 	firstTicketRound uint64

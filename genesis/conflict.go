@@ -79,6 +79,9 @@ func listSubjects(amendment Amendment, previous, next *Config) (subjects []strin
 	if amendment.Rollback != nil {
 		subjects = append(subjects, "a rollback")
 	}
+	if amendment.Recipe != nil {
+		subjects = append(subjects, "the recipe")
+	}
 	// Two removals together can cost more fault tolerance than the approvers of either have accepted.
 	if slices.ContainsFunc(previous.FullNodes, func(participant Participant) bool { return !next.IsFull(participant) }) {
 		subjects = append(subjects, "the departure of full nodes")

@@ -66,6 +66,8 @@ const (
 	RuleAnyHolders Rule = 5
 	// RuleActivity adds the labs' activity to the decision statement, and min_active_weight. The thresholds of a step follow both.
 	RuleActivity Rule = 5
+	// RuleRecipeChanges adds recipe to an amendment, and raises its size from ShortAmendmentBytes to MaxAmendmentBytes.
+	RuleRecipeChanges Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.

@@ -22,7 +22,7 @@ func init() {
 type modelCommand struct {
 	Export    modelExportCommand    `cmd:"" help:"Write certified weights as float32 safetensors."`
 	Pin       modelPinCommand       `cmd:"" help:"Keep a round's checkpoint for good, or list the pinned rounds."`
-	Recipe    modelRecipeCommand    `cmd:"" help:"Print the recipe to which the genesis file commits."`
+	Recipe    modelRecipeCommand    `cmd:"" help:"Print the recipe of a round."`
 	List      modelListCommand      `cmd:"" help:"List the rounds whose model this node keeps."`
 	Rollback  modelRollbackCommand  `cmd:"" help:"Propose or approve that the run returns to an earlier model. No decision or credit changes."`
 	Recompute modelRecomputeCommand `cmd:"" help:"Compute and sign the model of a round again, after too many full nodes signed wrong ones. It also proposes to release the requests to skip."`
@@ -65,7 +65,7 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		}
 	}
 	if c.Template != "" {
-		if err := checkTemplate(ctx, client, c.Template); err != nil {
+		if err := checkTemplate(ctx, client, c.Template, *c.Round); err != nil {
 			return err
 		}
 		c.Output, writeOutput = cmp.Or(c.Output, fmt.Sprintf("model-%d", *c.Round)), c.writeModelDirectory
@@ -112,6 +112,7 @@ func writeEditedWeights(path string, weights io.Reader, edit func(exported *safe
 }
 
 type modelRecipeCommand struct {
+	Round *uint64 `placeholder:"ROUND" help:"Print the recipe of this round, also of a future one (default: the open round)."`
 	clientFlags
 }
 
@@ -120,7 +121,13 @@ func (c *modelRecipeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	recipe, err := client.GetRecipe(ctx)
+	var recipe []byte
+	if c.Round == nil {
+		warnIfNotCurrent(ctx, client)
+		recipe, err = client.GetRecipe(ctx)
+	} else {
+		recipe, err = client.GetRoundRecipe(ctx, *c.Round)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"unicode/utf8"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
@@ -69,9 +70,9 @@ func deriveMatchingRecipe(modelPaths []string, description genesis.Model) ([]byt
 	return recipe, err
 }
 
-// checkTemplate refuses a Hugging Face directory that contradicts the network's recipe.
-func checkTemplate(ctx context.Context, client *api.Client, directory string) error {
-	recipe, err := client.GetRecipe(ctx)
+// checkTemplate refuses a Hugging Face directory that contradicts the recipe of round.
+func checkTemplate(ctx context.Context, client *api.Client, directory string, round uint64) error {
+	recipe, err := client.GetRoundRecipe(ctx, round)
 	if api.GetErrorCode(err) == api.CodeNotFound {
 		return checkTemplateByHash(ctx, client, directory)
 	} else if err != nil {
@@ -93,4 +94,21 @@ func checkTemplateByHash(ctx context.Context, client *api.Client, directory stri
 		return err
 	}
 	return fmt.Errorf("cannot check --template %s, because the node has not fetched the recipe yet; try again, or export without --template", directory)
+}
+
+// buildRecipeChange returns nil if path is empty.
+func buildRecipeChange(path string, round uint64) (*genesis.RecipeChange, error) {
+	if path == "" && round != 0 {
+		return nil, inputErrorf("--recipe-round needs --recipe")
+	} else if path == "" {
+		return nil, nil
+	}
+	recipe, err := deriveRecipe([]string{path}, "")
+	if recipe == nil && err == nil {
+		recipe, err = readRecipe(path)
+	}
+	if err == nil && !utf8.Valid(recipe) {
+		err = inputErrorf("--recipe: %s is not UTF-8 text", path)
+	}
+	return &genesis.RecipeChange{Round: round, Text: string(recipe)}, err
 }

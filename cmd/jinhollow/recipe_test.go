@@ -37,7 +37,7 @@ func TestTemplateIsCheckedWhileNodeLacksRecipe(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := checkTemplate(t.Context(), client, directory); (err == nil) != isAccepted {
+		if err := checkTemplate(t.Context(), client, directory, 1); (err == nil) != isAccepted {
 			t.Errorf("recipe %q: error is %v, expected acceptance to be %t", recipe, err, isAccepted)
 		}
 	}

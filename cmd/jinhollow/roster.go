@@ -104,6 +104,8 @@ type rosterProposeCommand struct {
 	CapacityMbit map[genesis.Participant]float64 `placeholder:"PARTICIPANT=RATE" help:"Change a full node's download rate in Mbit/s. Repeatable."`
 	Unban        []genesis.Participant           `placeholder:"PARTICIPANT" help:"Lift a lab's ban."`
 	Set          map[string]string               `placeholder:"KEY=VALUE" help:"Change a setting, such as round_period=3m, or state=paused, running or ended. Repeatable."`
+	Recipe       string                          `placeholder:"FILE" help:"Replace the recipe by this text file, or by that of this Hugging Face directory."`
+	RecipeRound  uint64                          `placeholder:"ROUND" help:"The first round of --recipe (default: the round after the vote)."`
 	Cancel       []signing.Hash                  `placeholder:"DIGEST" help:"End a pending proposal."`
 	Description  string                          `placeholder:"TEXT" help:"Tell the approvers why."`
 	clientFlags
@@ -166,6 +168,9 @@ func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
 	if amendment.Add, err = loadEntries(c.Add); err != nil {
 		return amendment, err
 	}
+	if amendment.Recipe, err = buildRecipeChange(c.Recipe, c.RecipeRound); err != nil {
+		return amendment, err
+	}
 	for _, participant := range slices.Sorted(maps.Keys(c.Weight)) {
 		amendment.SetMember = append(amendment.SetMember, genesis.MemberEdit{Participant: participant, Resources: genesis.Resources{Weight: new(c.Weight[participant])}})
 	}
@@ -188,18 +193,22 @@ func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
 	return amendment, nil
 }
 
-// encodeAmendment writes set_member as one line without spaces if its tables would exceed genesis.MaxAmendmentBytes.
+// encodeAmendment writes set_member and add as inline tables if the text would exceed genesis.ShortAmendmentBytes. Without
+// its spaces, set_member fits with every member of a roster.
 func encodeAmendment(amendment genesis.Amendment) ([]byte, error) {
 	text, err := amendment.Encode()
-	if err != nil || len(text) <= genesis.MaxAmendmentBytes || len(amendment.SetMember) == 0 {
+	if err != nil || len(text) <= genesis.ShortAmendmentBytes {
 		return text, err
 	}
 	edits, editsError := toml.Marshal(struct {
-		SetMember []genesis.MemberEdit `toml:"set_member,inline"`
+		SetMember []genesis.MemberEdit `toml:"set_member,inline,omitempty"`
 	}{amendment.SetMember})
-	amendment.SetMember = nil
+	additions, additionsError := toml.Marshal(struct {
+		Add []genesis.Member `toml:"add,inline,multiline,omitempty"`
+	}{amendment.Add})
+	amendment.SetMember, amendment.Add = nil, nil
 	text, err = amendment.Encode()
-	return append(bytes.ReplaceAll(edits, []byte(" "), nil), text...), errors.Join(editsError, err)
+	return slices.Concat(bytes.ReplaceAll(edits, []byte(" "), nil), additions, text), errors.Join(editsError, additionsError, err)
 }
 
 type rosterProposalsCommand struct {

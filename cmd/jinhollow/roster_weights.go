@@ -1,14 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"slices"
-	"sort"
 	"strings"
 	"text/tabwriter"
 
@@ -82,14 +80,6 @@ func listWeightChanges(rows []weightAdvice) map[genesis.Participant]int {
 	return weights
 }
 
-// fitsOneProposal leaves maxSettingsBytes for the settings that go with the weights.
-func fitsOneProposal(rows []weightAdvice) bool {
-	const maxSettingsBytes = 64
-	amendment, _ := (&rosterProposeCommand{Weight: listWeightChanges(rows)}).buildAmendment() // Weights cause no error.
-	text, _ := encodeAmendment(amendment)
-	return len(text) <= genesis.MaxAmendmentBytes-maxSettingsBytes
-}
-
 // findMedian returns the lower median of values, or 0 if there are none.
 func findMedian(values []float64) float64 {
 	if len(values) == 0 {
@@ -99,7 +89,7 @@ func findMedian(values []float64) float64 {
 }
 
 // adviseWeights returns weights in proportion to the steps of the labs that train. A lab without a report keeps its
-// weight relative to the median of those that have one. The changes fit one proposal.
+// weight relative to the median of those that have one.
 func adviseWeights(members []genesis.Member, contributions []api.LabContribution) (rows []weightAdvice, _ error) {
 	steps, clipFactors := map[genesis.Participant][]float64{}, map[genesis.Participant][]float64{}
 	for _, lab := range contributions {
@@ -123,36 +113,14 @@ func adviseWeights(members []genesis.Member, contributions []api.LabContribution
 		return nil, errors.New("no update that moved the model has a step count")
 	}
 	medianSteps, medianWeight := findMedian(reportedSteps), findMedian(reportedWeights)
-	scaleWeights := func(proposedMedian float64) {
-		for index, row := range rows {
-			ratio := row.Steps / medianSteps
-			if row.Steps == 0 {
-				ratio = float64(row.Weight) / medianWeight
-			}
-			rows[index].ProposedWeight = int(min(max(math.Round(proposedMedian*ratio), 1), genesis.MaxWeight))
-		}
-	}
-	// Smaller weights have fewer digits, and more of them stay as they are.
-	for proposedMedian := medianLabWeight; proposedMedian > 1; proposedMedian-- {
-		if scaleWeights(float64(proposedMedian)); fitsOneProposal(rows) {
-			return rows, nil
-		}
-	}
-	// On the present scale any subset of the changes is an improvement, and a later vote can make the others.
-	scaleWeights(medianWeight)
-	keepLargestChanges(rows)
-	return rows, nil
-}
-
-// keepLargestChanges reverts the smallest changes of rows until the rest fits one proposal.
-func keepLargestChanges(rows []weightAdvice) {
-	getChange := func(row weightAdvice) int { return max(row.ProposedWeight-row.Weight, row.Weight-row.ProposedWeight) }
-	sorted := slices.SortedStableFunc(slices.Values(rows), func(a, b weightAdvice) int { return getChange(a) - getChange(b) })
-	revertedCount := sort.Search(len(sorted), func(count int) bool { return fitsOneProposal(sorted[count:]) })
-	kept := listWeightChanges(sorted[revertedCount:])
 	for index, row := range rows {
-		rows[index].ProposedWeight = cmp.Or(kept[row.Participant], row.Weight)
+		ratio := row.Steps / medianSteps
+		if row.Steps == 0 {
+			ratio = float64(row.Weight) / medianWeight
+		}
+		rows[index].ProposedWeight = int(min(max(math.Round(medianLabWeight*ratio), 1), genesis.MaxWeight))
 	}
+	return rows, nil
 }
 
 // adviseSettings returns the --set values that go with the proposed weights. An outer step other than the default of

@@ -36,7 +36,7 @@ func TestAdvisedWeightsFollowTheMedianSteps(t *testing.T) {
 }
 
 func TestAdvisedWeightsOfALargeRosterFitOneProposal(t *testing.T) {
-	for labCount, minFastWeight := range map[int]int{300: 40, 600: 16, 2000: 4} {
+	for labCount, minFastWeight := range map[int]int{300: 40, 600: 40, genesis.MaxMembers: 40} {
 		config := testnetwork.New(labCount, 4).Config
 		var contributions []api.LabContribution
 		for participant := range genesis.Participant(labCount) {

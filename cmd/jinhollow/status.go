@@ -70,6 +70,12 @@ func formatStatus(status api.Status) string {
 	if rollback := status.LastRollback; rollback != nil {
 		addRow("last rollback", fmt.Sprintf("in round %d, to round %d", rollback.AgreedRound, rollback.TargetRound))
 	}
+	if status.RecipeRound > 1 {
+		addRow("recipe", fmt.Sprintf("%s, since round %d", status.RecipeHash, status.RecipeRound))
+	}
+	if next := status.NextRecipe; next != nil {
+		addRow("next recipe", fmt.Sprintf("%s, from round %d", next.Hash, next.FirstRound))
+	}
 	if status.Proposals.PendingCount > 0 {
 		addRow("proposals", fmt.Sprintf("%d pending", status.Proposals.PendingCount))
 	}

@@ -31,16 +31,23 @@ func (c *trainCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	recipe, err := trainer.ParseRecipe(document)
+	recipe, err := c.parseRecipe(document)
 	if err != nil {
-		return inputError{err}
-	}
-	recipe.StepCount = cmp.Or(c.Steps, recipe.StepCount)
-	if err := recipe.Validate(); err != nil {
-		return inputError{err}
+		return err
 	}
 	return trainer.Run(ctx, client, trainer.Options{
 		Recipe: recipe, Participant: participant, LastRound: c.LastRound,
-		ReportValidationLoss: true, Logger: logger,
+		ParseRecipe: c.parseRecipe, ReportValidationLoss: true, Logger: logger,
 	})
+}
+
+func (c *trainCommand) parseRecipe(document []byte) (trainer.Recipe, error) {
+	recipe, err := trainer.ParseRecipe(document)
+	if recipe.StepCount = cmp.Or(c.Steps, recipe.StepCount); err == nil {
+		err = recipe.Validate()
+	}
+	if err != nil {
+		return recipe, inputError{err}
+	}
+	return recipe, nil
 }

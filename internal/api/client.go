@@ -108,16 +108,6 @@ func (c *Client) GetModel(ctx context.Context, round uint64, wait time.Duration)
 	return c.Send(ctx, http.MethodGet, fmt.Sprintf("/v1/models/%d?wait=%s", round, formatWait(wait)), nil)
 }
 
-// GetRecipe returns the recipe file to which the genesis file commits.
-func (c *Client) GetRecipe(ctx context.Context) ([]byte, error) {
-	body, err := c.Send(ctx, http.MethodGet, "/v1/recipe?wait=30s", nil)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	return io.ReadAll(body)
-}
-
 // PublishUpdate publishes a pseudo-gradient (base minus trained weights) in safetensors format.
 func (c *Client) PublishUpdate(ctx context.Context, round uint64, update io.Reader) (PublishResult, error) {
 	var result PublishResult

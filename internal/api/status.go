@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -21,7 +20,6 @@ const startupWait = 3 * time.Second
 func init() {
 	registerRoute("GET /v1/status", (*Server).getStatus)
 	registerRoute("GET /v1/network", (*Server).getNetwork)
-	registerRoute("GET /v1/recipe", (*Server).getRecipe)
 }
 
 func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
@@ -79,7 +77,7 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	}
 	round := s.node.GetRoundContext()
 	config := round.Config
-	status.activity = round.Activity
+	status.activity, status.RecipeStatus = round.Activity, newRecipeStatus(config, status.Round)
 	status.ActiveWeight, status.RequiredWeight = round.Activity.SumWeight(config, certificate.Active), model.GetMinWeight(config, round.Activity)
 	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
 	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)
@@ -187,7 +185,8 @@ func (c *Client) GetConfirmedStatus(ctx context.Context) (status Status, err err
 func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
 	round := s.node.GetRoundContext()
 	network := DescribeNetwork(round.Config)
-	network.Activity = round.Activity
+	network.Activity, network.RecipeStatus = round.Activity, newRecipeStatus(round.Config, round.Round)
+	network.Model.RecipeHash, network.Model.RecipeBytes = network.RecipeHash, round.Config.Recipe(round.Round).ByteCount
 	network.RoundPeriodSeconds = s.node.GetStatus().Period.Seconds()
 	network.Addresses = map[genesis.Participant]string{}
 	for participant := range genesis.Participant(len(network.Members)) {
@@ -208,6 +207,7 @@ func DescribeNetwork(config *genesis.Config) Network {
 		Settings:           config.Settings,
 		Model:              config.Model,
 		Members:            config.Members,
+		RecipeStatus:       newRecipeStatus(config, config.FirstRound),
 	}
 	network.Settings.FragmentCount, network.Settings.ResultBits = config.Settings.GetFragmentCount(), config.Settings.GetResultBits()
 	network.Settings.MinActiveWeight = config.Settings.GetMinActiveWeight()
@@ -221,34 +221,4 @@ func DescribeNetwork(config *genesis.Config) Network {
 		network.Fragments = append(network.Fragments, rows)
 	}
 	return network
-}
-
-func (s *Server) getRecipe(w http.ResponseWriter, r *http.Request) error {
-	if s.node.GetGenesis().Model.RecipeBytes == 0 {
-		return newError(http.StatusNotFound, CodeNotFound, "the genesis file commits to no recipe")
-	}
-	if err := waitForRound(r, 0, s.waitForRecipe); err != nil {
-		return err
-	}
-	recipe, err := s.node.GetRecipe()
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(recipe)
-	return nil
-}
-
-// waitForRecipe blocks until the node has fetched the recipe from its peers.
-func (s *Server) waitForRecipe(ctx context.Context, _ uint64) error {
-	for {
-		if _, err := s.node.GetRecipe(); !errors.Is(err, node.ErrNotFound) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
 }

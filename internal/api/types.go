@@ -108,6 +108,7 @@ type Status struct {
 	// LastRollbackUnknown is true if the archive was unreadable or too slow, so that LastRollback may be missing or outdated.
 	LastRollbackUnknown bool           `json:"last_rollback_unknown,omitempty"`
 	Proposals           ProposalCounts `json:"proposals"`
+	RecipeStatus
 	// Alerts states in sentences which of the above needs an operator's attention.
 	Alerts []string `json:"alerts"`
 
@@ -152,6 +153,7 @@ type Network struct {
 	Settings           genesis.Settings `json:"settings"`
 	Model              genesis.Model    `json:"model"`
 	Members            []genesis.Member `json:"members"`
+	RecipeStatus
 	// Activity lists the labs that are joining or inactive, or were missing in the last round.
 	Activity certificate.Activity `json:"activity"`
 	// Fragments lists the rows of each fragment, in the order of its parameter vector.

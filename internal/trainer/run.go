@@ -41,6 +41,8 @@ type Options struct {
 	Participant genesis.Participant
 	// Tensors, if not nil, replace the model of a synthetic recipe.
 	Tensors []genesis.Tensor
+	// ParseRecipe, if not nil, gives the Recipe that replaces the present one after a vote.
+	ParseRecipe func(document []byte) (Recipe, error)
 	// LastRound is the last round in which to publish. Zero means no limit.
 	LastRound uint64
 	// ReportValidationLoss evaluates every downloaded model on the held-out set, after publishing.
@@ -68,6 +70,8 @@ type runner struct {
 	// loadedHashes are those of the model's common weights.
 	loadedHashes map[int]signing.Hash
 
+	// votedRecipeRound is the api.Status.RecipeRound of the last recipe that followRecipe has taken.
+	votedRecipeRound uint64
 	// uploadDuration is that of the last successful publish request, or of a longer late one since.
 	uploadDuration time.Duration
 	// unsent is the update of a publish request that failed. The retry sends the same values.
@@ -95,6 +99,9 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 		if errors.Is(err, ErrRunEnded) {
 			r.Logger.Info("the run has ended", "last_round", status.FinalizedRound)
 			return nil
+		}
+		if err == nil && status.Current {
+			err = r.followRecipe(ctx, status)
 		}
 		if err == nil && status.Current && status.Round >= round {
 			if round = status.Round; !status.Published && status.Phase != string(node.PhasePaused) && r.isInRange(round) {
@@ -176,7 +183,7 @@ func isPermanent(err error) bool {
 		status := apiError.HTTPStatus
 		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusRequestEntityTooLarge
 	}
-	return errors.Is(err, safetensors.ErrInvalid) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
+	return errors.Is(err, errUnusableRecipe) || errors.Is(err, safetensors.ErrInvalid) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
 }
 
 // trainRound returns nil if there is nothing more to do in round, whose base model has hashes.

@@ -18,14 +18,15 @@ import (
 )
 
 // MaxPerSponsor bounds the pending proposals that one full node's approval admits to the pool, separately for those of
-// the configuration in force and of earlier ones. A proposal with f+1 approvals needs no sponsor.
+// the configuration in force and of earlier ones. A proposal with f+1 approvals needs no sponsor. One counts once for each
+// genesis.ShortAmendmentBytes of its text that it has begun.
 const MaxPerSponsor = 8
 
 // FileName is the file that Save writes.
 const FileName = "proposals"
 
 // ErrLimit reports a proposal all of whose signers have reached MaxPerSponsor.
-var ErrLimit = fmt.Errorf("the proposer already has %d pending proposals", MaxPerSponsor)
+var ErrLimit = fmt.Errorf("the proposer would have over %d pending proposals, of which a long one counts once per %d KiB", MaxPerSponsor, genesis.ShortAmendmentBytes>>10)
 
 // Pool holds the proposals that may amend one configuration. It is safe for concurrent use.
 type Pool struct {
@@ -169,11 +170,15 @@ func (p *Pool) findSponsor(change certificate.Change) (*sponsor, error) {
 		return nil, nil
 	}
 	for _, approval := range approvals {
-		if candidate := (sponsor{approval.Signer, change.ConfigDigest != p.config.Digest}); p.sponsorCounts[candidate] < MaxPerSponsor {
+		if candidate := (sponsor{approval.Signer, change.ConfigDigest != p.config.Digest}); p.sponsorCounts[candidate]+getSponsorCost(change) <= MaxPerSponsor {
 			return &candidate, nil
 		}
 	}
 	return nil, ErrLimit
+}
+
+func getSponsorCost(change certificate.Change) int {
+	return min(1+(len(change.Amendment)-1)/genesis.ShortAmendmentBytes, MaxPerSponsor)
 }
 
 // mergeApprovals adds a change that is verified under p.config. It requires p.mutex.
@@ -186,7 +191,7 @@ func (p *Pool) mergeApprovals(change certificate.Change) error {
 			return err
 		}
 		if sponsor != nil {
-			p.sponsorCounts[*sponsor]++
+			p.sponsorCounts[*sponsor] += getSponsorCost(change)
 		}
 		change.Approvals = certificate.Certificate{}
 		known = &proposal{change: change, signers: map[genesis.Participant]bool{}}

@@ -30,5 +30,5 @@ func GetMaxOrdinaryEvents(config *genesis.Config) int {
 func GetMaxEnvelopeBytes(config *genesis.Config) int {
 	const perCreator = hintSize + 9 + 68 // hint, bitmap bit and increment, change approval
 	const perMember = 4 + 2*(certificate.HeaderSize+certificate.ReportSize) + 4 + MaxReasonBytes + genesis.MaxStripes/8
-	return min(2048+genesis.MaxAmendmentBytes+perCreator*len(config.FullNodes)+perMember*len(config.Members), envelopeBytesCap)
+	return min(2048+config.MaxAmendmentBytes()+perCreator*len(config.FullNodes)+perMember*len(config.Members), envelopeBytesCap)
 }

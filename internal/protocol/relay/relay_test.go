@@ -98,7 +98,7 @@ func TestResendActsOncePerConfig(t *testing.T) {
 func TestAddressRecordsAreBatchedByBytes(t *testing.T) {
 	const recordCount, maxMessageBytes = 200, 1 << 20
 	m, store := newMachineWithPeer(true)
-	store.addressRecords = slices.Repeat([][]byte{make([]byte, genesis.MaxAmendmentBytes)}, recordCount)
+	store.addressRecords = slices.Repeat([][]byte{make([]byte, genesis.ShortAmendmentBytes)}, recordCount)
 	m.AddPeer(2)
 	sentCount := 0
 	for _, sent := range m.Ready().Messages {
