@@ -250,6 +250,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Proposal"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/delegation:
+    put:
+      operationId: putDelegation
+      summary: Approve each proposal within the scopes that another full node approves.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Delegation"}}}
+      responses:
+        "200":
+          description: The delegation is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Delegation"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteDelegation
+      summary: Revoke the delegation.
+      responses:
+        "204": {description: The node signs no further approval for a delegate.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/contributions:
     get:
       operationId: getContributions
@@ -482,6 +500,14 @@ components:
         first_round: {$ref: "#/components/schemas/Count"}
         hash: {$ref: "#/components/schemas/Hash"}
         bytes: {$ref: "#/components/schemas/Count"}
+    Delegation:
+      type: object
+      additionalProperties: false
+      required: [delegate, scopes]
+      properties:
+        delegate: {$ref: "#/components/schemas/Count"}
+        public_key: {$ref: "#/components/schemas/Hash", description: Only in a response. The delegation lapses when the delegate has another key.}
+        scopes: {type: array, items: {enum: [timing, training, labs]}}
     Activity:
       type: array
       description: The labs that are joining or inactive, or whose last entry is `missing`, in ascending order.
@@ -570,6 +596,8 @@ components:
         recipe_hash: {$ref: "#/components/schemas/Hash", description: Of the open round's recipe.}
         recipe_round: {$ref: "#/components/schemas/Count", description: The first round that had it.}
         next_recipe: {$ref: "#/components/schemas/NextRecipe"}
+        delegation: {$ref: "#/components/schemas/Delegation"}
+        silent_nodes: {type: array, items: {$ref: "#/components/schemas/Count"}, description: The full nodes without an event in the last two rounds. Only a full node knows any.}
         active_weight: {$ref: "#/components/schemas/Count", description: The weight of the labs that are neither joining nor inactive.}
         required_weight: {$ref: "#/components/schemas/Count", description: The accepted weight that moves the model.}
         last_rollback_unknown: {type: boolean, description: "True if the archive was unreadable or too slow, so that `last_rollback` and `undone` may be missing or outdated."}

@@ -22,9 +22,10 @@ import (
 func init() { registerCommand("genesis", "Create or inspect a genesis file.", &genesisCommand{}) }
 
 type genesisCommand struct {
-	Create genesisCreateCommand `cmd:"" help:"Build a genesis file from the labs' public entries and an initial model."`
-	Recipe genesisRecipeCommand `cmd:"" help:"Print the recipe that commits to a Hugging Face directory's configuration, tokenizer and base model."`
-	Show   genesisShowCommand   `cmd:"" help:"Print a genesis file's network id, roster and model, for each lab to compare."`
+	Create    genesisCreateCommand    `cmd:"" help:"Build a genesis file from the labs' public entries and an initial model."`
+	Successor genesisSuccessorCommand `cmd:"" help:"Found the successor of a run that has lost its quorum, and prepare this lab's node for it. Every survivor runs it with the same flags."`
+	Recipe    genesisRecipeCommand    `cmd:"" help:"Print the recipe that commits to a Hugging Face directory's configuration, tokenizer and base model."`
+	Show      genesisShowCommand      `cmd:"" help:"Print a genesis file's network id, roster and model, for each lab to compare."`
 }
 
 type genesisCreateCommand struct {

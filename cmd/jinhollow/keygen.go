@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -48,6 +49,10 @@ func (c *keygenCommand) Run() error {
 }
 
 func loadEntries(paths []string) (members []genesis.Member, _ error) {
+	paths, err := expandEntryDirectories(paths)
+	if err != nil {
+		return nil, err
+	}
 	for _, path := range paths {
 		member, err := loadEntry(path)
 		if err != nil {
@@ -56,6 +61,30 @@ func loadEntries(paths []string) (members []genesis.Member, _ error) {
 		members = append(members, member)
 	}
 	return members, nil
+}
+
+// expandEntryDirectories replaces each directory by its files with the extension .toml, in the order of their names.
+func expandEntryDirectories(paths []string) (files []string, _ error) {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || !info.IsDir() {
+			files = append(files, path)
+			continue
+		}
+		entries, err := os.ReadDir(path)
+		if err != nil {
+			return nil, inputError{err}
+		}
+		previousCount := len(files)
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) == ".toml" {
+				files = append(files, filepath.Join(path, entry.Name()))
+			}
+		}
+		if len(files) == previousCount {
+			return nil, inputErrorf("the directory %s has no public entry file with the extension .toml", path)
+		}
+	}
+	return files, nil
 }
 
 // loadEntry reads a public entry file that keygen wrote.

@@ -30,6 +30,7 @@ type rosterCommand struct {
 	Weights   rosterWeightsCommand   `cmd:"" help:"Derive weights from the steps that the labs report, and optionally propose them."`
 	Proposals rosterProposalsCommand `cmd:"" help:"List the pending proposals."`
 	Approve   rosterApproveCommand   `cmd:"" help:"Approve a pending proposal. An approval cannot be withdrawn."`
+	Delegate  rosterDelegateCommand  `cmd:"" help:"Approve the routine proposals that another full node approves, or revoke that."`
 }
 
 type rosterShowCommand struct {
@@ -95,7 +96,7 @@ func describeActivity(lab certificate.LabActivity) string {
 }
 
 type rosterProposeCommand struct {
-	Add          []string                        `placeholder:"ENTRY" sep:"none" help:"Add the lab of this public entry file. Repeatable."`
+	Add          []string                        `placeholder:"ENTRY" sep:"none" help:"Add the lab of this public entry file, or those of this directory. Repeatable."`
 	Remove       []genesis.Participant           `placeholder:"PARTICIPANT" help:"Remove a lab."`
 	Demote       []genesis.Participant           `placeholder:"PARTICIPANT" help:"Make a full node a light node."`
 	Promote      map[genesis.Participant]string  `placeholder:"PARTICIPANT=HOST:PORT" help:"Make a light node a full node at this address."`

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -78,5 +79,19 @@ func TestAdvisedOuterRateReplacesOnlyTheDefault(t *testing.T) {
 		if err != nil || settings.OuterRate != test.expectedRate {
 			t.Errorf("%+v: outer_rate is %v (error %v)", test, settings.OuterRate, err)
 		}
+	}
+}
+
+func TestOneProposalAdds600FullNodes(t *testing.T) {
+	var amendment genesis.Amendment
+	for index := range 600 {
+		amendment.Add = append(amendment.Add, genesis.Member{
+			Name: fmt.Sprint("university-lab-", index), PublicKey: testnetwork.NewKey(4 + index).Public(), Full: true,
+			Address: fmt.Sprintf("node-%d.example.org:7000", index), Resources: genesis.Resources{Weight: new(100), CapacityMbit: 1000},
+		})
+	}
+	text, textError := encodeAmendment(amendment)
+	if next, err := testnetwork.New(4, 4).Config.Preview(string(text)); errors.Join(textError, err) != nil || len(next.FullNodes) != 604 {
+		t.Fatalf("the amendment of %d bytes fails: %v", len(text), errors.Join(textError, err))
 	}
 }

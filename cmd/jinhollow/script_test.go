@@ -17,6 +17,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 // scriptTimeout bounds one waiting command of a script.
@@ -55,6 +56,7 @@ func TestScripts(t *testing.T) {
 			"train-poisoned": trainOnPoisonedData,
 			"loss-exceeds":   compareLosses,
 			"download-chain": downloadChain,
+			"write-entries":  writeEntries,
 		},
 	})
 }
@@ -152,5 +154,16 @@ func openIdleConnections(script *testscript.TestScript, _ bool, args []string) {
 		connection, err := net.Dial("tcp", args[1])
 		script.Check(err)
 		script.Defer(func() { connection.Close() })
+	}
+}
+
+// writeEntries implements "write-entries COUNT DIRECTORY", which writes the public entries of light nodes.
+func writeEntries(script *testscript.TestScript, _ bool, args []string) {
+	count, err := strconv.Atoi(args[0])
+	script.Check(err)
+	script.Check(os.Mkdir(script.MkAbs(args[1]), 0o700))
+	for index := range count {
+		text := fmt.Appendf(nil, "name = 'added-%03d'\npublic_key = '%s'\nfull = false\n", index, testnetwork.NewKey(index).Public())
+		script.Check(os.WriteFile(filepath.Join(script.MkAbs(args[1]), fmt.Sprintf("%03d.toml", index)), text, 0o600))
 	}
 }

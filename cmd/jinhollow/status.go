@@ -79,6 +79,12 @@ func formatStatus(status api.Status) string {
 	if status.Proposals.PendingCount > 0 {
 		addRow("proposals", fmt.Sprintf("%d pending", status.Proposals.PendingCount))
 	}
+	if status.Delegation != nil {
+		addRow("delegate", describeDelegation(*status.Delegation))
+	}
+	if len(status.SilentNodes) > 0 {
+		addRow("silent nodes", strings.Trim(fmt.Sprint(status.SilentNodes), "[]"))
+	}
 	addRow("neighbors", status.NeighborCount)
 	for _, alert := range status.Alerts {
 		fmt.Fprintf(&text, "\n! %s\n", strings.ReplaceAll(alert, "\n", "\n    "))

@@ -57,6 +57,7 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	if len(status.WaitingFor) > 0 {
 		addAlert(waitingFormat, describeAwaitedNodes(status, status.peerConfig))
 	}
+	alerts = append(alerts, listQuorumAlerts(status, config)...)
 	if status.BannedThroughRound != 0 {
 		addAlert("This lab is banned through round %d, because its key signed two conflicting messages.", status.BannedThroughRound)
 	} else if status.NotSigningReason != "" && status.NotSigningReason != status.StallReason {

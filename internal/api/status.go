@@ -91,6 +91,7 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 		return status
 	}
 	status.Weight, status.KeyRefused = config.Weight(*status.Participant), s.keyRefusal.observeStatus(status, status.peerConfig, time.Now())
+	status.Delegation, status.SilentNodes = s.node.GetDelegation(), s.node.ListSilentNodes(config)
 	if status.Weight > 0 {
 		status.Activity = round.Activity.Get(*status.Participant).State()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/delegation"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -108,6 +109,10 @@ type Status struct {
 	// LastRollbackUnknown is true if the archive was unreadable or too slow, so that LastRollback may be missing or outdated.
 	LastRollbackUnknown bool           `json:"last_rollback_unknown,omitempty"`
 	Proposals           ProposalCounts `json:"proposals"`
+	// Delegation is nil unless this node follows another full node's routine votes.
+	Delegation *delegation.Delegation `json:"delegation,omitempty"`
+	// SilentNodes is node.Node.ListSilentNodes.
+	SilentNodes []genesis.Participant `json:"silent_nodes,omitempty"`
 	RecipeStatus
 	// Alerts states in sentences which of the above needs an operator's attention.
 	Alerts []string `json:"alerts"`

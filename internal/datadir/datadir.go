@@ -19,6 +19,7 @@ var entries = []string{
 	"explanations",   // Endorsements and refusals of recent rounds (package explain).
 	"addresses",      // Signed address records (package addressbook).
 	"proposals",      // Pending changes and their approvals (package proposals).
+	"delegation",     // The full node whose routine votes this one follows (package delegation).
 	"later_rosters",  // The transitions after the node's removal (package laterrosters).
 	"recipe",         // The run's recipe (package node).
 	"published",      // The own headers of recent rounds (package node).

@@ -101,23 +101,26 @@ func (n *Node) approveChange(ctx context.Context, change certificate.Change) (ce
 	if err := n.pinRollbackTarget(ctx, change.Amendment); err != nil {
 		return change, err
 	}
-	return callOnLoop(ctx, n, func(l *loop) (certificate.Change, error) {
-		config := n.GetConfig()
-		role := catchup.FindRole(config, n.options.Key.Public())
-		switch {
-		case !role.IsFull:
-			return change, fmt.Errorf("%w: only a full node proposes and approves changes", ErrInvalidChange)
-		case config.Settings.State == genesis.Ended:
-			return change, fmt.Errorf("%w: the run has ended", ErrInvalidChange)
-		}
-		// Approvals cannot conflict, so a node that abstains from rounds may sign one.
-		approval := certificate.Signature{Signer: role.Self, Signature: n.options.Key.Sign(change.Message(config.NetworkID))}
-		change.Approvals = certificate.Certificate{Signatures: []certificate.Signature{approval}}
-		n.setProposalConfig(config)
-		if err := n.proposals.Add(change); err != nil {
-			return change, fmt.Errorf("%w: %w", ErrInvalidChange, err)
-		}
-		merged, _ := n.proposals.Find(change.Digest(config.NetworkID))
-		return merged, l.replica.SaveRecords(n.now())
-	})
+	return callOnLoop(ctx, n, func(l *loop) (certificate.Change, error) { return l.signApproval(change, n.GetConfig()) })
+}
+
+// signApproval returns the proposal with all its approvals.
+func (l *loop) signApproval(change certificate.Change, config *genesis.Config) (certificate.Change, error) {
+	n := l.node
+	role := catchup.FindRole(config, n.options.Key.Public())
+	switch {
+	case !role.IsFull:
+		return change, fmt.Errorf("%w: only a full node proposes and approves changes", ErrInvalidChange)
+	case config.Settings.State == genesis.Ended:
+		return change, fmt.Errorf("%w: the run has ended", ErrInvalidChange)
+	}
+	// Approvals cannot conflict, so a node that abstains from rounds may sign one.
+	approval := certificate.Signature{Signer: role.Self, Signature: n.options.Key.Sign(change.Message(config.NetworkID))}
+	change.Approvals = certificate.Certificate{Signatures: []certificate.Signature{approval}}
+	n.setProposalConfig(config)
+	if err := n.proposals.Add(change); err != nil {
+		return change, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	merged, _ := n.proposals.Find(change.Digest(config.NetworkID))
+	return merged, l.replica.SaveRecords(n.now())
 }

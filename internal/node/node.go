@@ -36,14 +36,15 @@ type Node struct {
 	closeError error
 
 	stores
-	host          *transport.Host
-	budgets       sharedBudgets
-	tasks         *inbox.Inbox[task]
-	wakeups       chan struct{}
-	snapshot      atomic.Pointer[snapshot]
-	publishSlot   *semaphore.Weighted
-	recentUpdates recentUpdates
-	isDraining    atomic.Bool
+	host              *transport.Host
+	budgets           sharedBudgets
+	tasks             *inbox.Inbox[task]
+	wakeups           chan struct{}
+	snapshot          atomic.Pointer[snapshot]
+	publishSlot       *semaphore.Weighted
+	recentUpdates     recentUpdates
+	silentRoundCounts atomic.Pointer[silentRoundCounts]
+	isDraining        atomic.Bool
 	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
 	lastLoopTime atomic.Int64
 }
@@ -70,6 +71,7 @@ func Start(options Options) (*Node, error) {
 	l.advance()
 	n.host.Start()
 	n.goroutines.Go(n.announceRosters)
+	n.goroutines.Go(n.followDelegate)
 	go func() {
 		l.run()
 		n.closeError = l.close()

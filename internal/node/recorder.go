@@ -27,6 +27,7 @@ func (l *loop) recordEvents(events []replica.Event) {
 	for _, step := range events {
 		if step.Kind == replica.EventDrained {
 			n.storeExplanations(step.Round, step.Consensus)
+			n.recordSilence(step.Consensus.GetGraph())
 			continue
 		}
 		event := Event{

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
+	"github.com/jinhollow/jinhollow/internal/node/delegation"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -30,6 +31,8 @@ type stores struct {
 	models    *modelstore.Store
 	// recipe is the verified recipe, or nil.
 	recipe atomic.Pointer[[]byte]
+	// delegation changes only on the event loop.
+	delegation atomic.Pointer[delegation.Delegation]
 }
 
 // openStores returns the model that it has restored, or nil.
@@ -45,6 +48,10 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 		return nil, fmt.Errorf("read the address records: %w", err)
 	}
 	n.recipe.Store(n.readRecipe())
+	stored, err := delegation.Load(fileSystem)
+	if n.delegation.Store(stored); err != nil {
+		n.logger.Warn("the node has no delegate, because it cannot read its delegation", "error", err)
+	}
 	n.chunks = chunkstore.New(chunkstore.Options{
 		FS: fileSystem, Directory: payloadDirectory, Notify: n.WakeLoop,
 		SendSegments: func(ctx context.Context, peer genesis.Participant, message []byte) error {

@@ -267,6 +267,13 @@ func (p *Pool) List() []certificate.Change {
 	return p.selectChanges(func(*proposal) bool { return true })
 }
 
+// ListUnanswered returns the proposals without a quorum that approver has approved, and other has not.
+func (p *Pool) ListUnanswered(approver, other genesis.Participant) []certificate.Change {
+	return p.selectChanges(func(known *proposal) bool {
+		return known.signers[approver] && !known.signers[other] && len(known.signers) < p.config.Quorum()
+	})
+}
+
 // TakeNewApprovals returns the proposals that have gained an approval since the
 // previous call. Each has all its approvals, so a receiver that could not admit
 // it earlier can do so now.

@@ -1,0 +1,227 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/huggingface"
+	"github.com/jinhollow/jinhollow/internal/input"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+type genesisSuccessorCommand struct {
+	Directory string                         `arg:"" help:"A new directory for this lab's node in the successor run."`
+	Remove    []genesis.Participant          `placeholder:"PARTICIPANT" help:"Leave out a lab."`
+	Promote   map[genesis.Participant]string `placeholder:"PARTICIPANT=HOST:PORT" help:"Make a lab a full node at this address."`
+	Add       []string                       `placeholder:"ENTRY" sep:"none" help:"Add the lab of this public entry file. Repeatable."`
+	Set       map[string]string              `placeholder:"KEY=VALUE" help:"Change a setting. Repeatable."`
+	Round     *uint64                        `placeholder:"ROUND" help:"Start from the model after this round (default: the last one of a stalled or ended run)."`
+	NetworkID signing.Hash                   `name:"network-id" placeholder:"HASH" help:"Fail unless the successor has this network id, which another survivor has printed."`
+	Config    string                         `short:"c" required:"" env:"JINHOLLOW_CONFIG" placeholder:"FILE" help:"The node.toml of this lab's running node."`
+	outputFlags
+}
+
+// successor holds the inputs of a successor's genesis file. They are the same at every survivor.
+type successor struct {
+	predecessor api.Network
+	round       uint64
+	modelHash   signing.Hash
+	recipe      []byte
+	// participants maps the predecessor's numbers to those in members.
+	participants map[genesis.Participant]genesis.Participant
+	members      []genesis.Member
+}
+
+// Run needs no quorum, and changes nothing in the running node.
+func (c *genesisSuccessorCommand) Run(ctx context.Context) (err error) {
+	previousConfig, err := node.LoadConfigFile(c.Config)
+	if err != nil {
+		return inputError{err}
+	}
+	client, err := clientFlags{Config: c.Config}.newClient()
+	if err != nil {
+		return err
+	}
+	next, err := c.readPredecessor(ctx, client)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(c.Directory, 0o700); err != nil {
+		return inputError{err}
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(c.Directory))
+		}
+	}()
+	checkpointPath, recipePath := filepath.Join(c.Directory, "initial.checkpoint"), filepath.Join(c.Directory, "recipe")
+	if err := cmp.Or(next.downloadCheckpoint(ctx, client, checkpointPath), createFile(recipePath, next.recipe, publicFileMode)); err != nil {
+		return err
+	}
+	text, err := next.encodeGenesis(checkpointPath, parseSettingValues(c.Set))
+	if err != nil {
+		return err
+	}
+	config, err := genesis.Parse(text)
+	if err != nil {
+		return inputErrorf("the successor's roster or settings: %w", err)
+	}
+	if !c.NetworkID.IsZero() && c.NetworkID != config.NetworkID {
+		return inputErrorf("the successor of round %d has network id %s, expected %s; all survivors need the same flags and --round", next.round, config.NetworkID, c.NetworkID)
+	}
+	nodeConfig, files, err := next.buildNodeFiles(*previousConfig, text)
+	if err != nil {
+		return err
+	}
+	initializer := initCommand{Directory: c.Directory, Model: []string{checkpointPath}, Recipe: recipePath}
+	if err := initializer.writeFiles(nodeConfig, files, config); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Remove(checkpointPath), os.Remove(recipePath)); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "The successor starts from the model after round %d. Compare its network id with the other survivors'. "+
+		"Then stop the old node, and start: jinhollow node --config %s\n", next.round, filepath.Join(c.Directory, configFileName))
+	return printGenesis(c.outputFlags, config)
+}
+
+func (c *genesisSuccessorCommand) readPredecessor(ctx context.Context, client *api.Client) (next successor, _ error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return next, err
+	}
+	if next.predecessor, err = client.GetNetwork(ctx); err != nil {
+		return next, err
+	}
+	if c.Round == nil && status.StallReason == "" && status.Phase != string(node.PhaseEnded) {
+		return next, inputErrorf("the run is neither stalled nor ended, so the survivors could start from different rounds; pass --round %d", status.FinalizedRound)
+	}
+	if err := c.buildRoster(&next); err != nil {
+		return next, err
+	}
+	if _, survives := next.participants[*cmp.Or(status.Participant, new(genesis.Participant(genesis.MaxMembers)))]; !survives {
+		return next, inputErrorf("this node's lab is not in the successor's roster")
+	}
+	next.round, next.modelHash = *cmp.Or(c.Round, &status.FinalizedRound), next.predecessor.Model.InitialHash
+	if next.round > 0 {
+		var document certificate.RoundDocument
+		if err := client.GetJSON(ctx, fmt.Sprint("/v1/rounds/", next.round), &document); err != nil {
+			return next, err
+		}
+		next.modelHash = *cmp.Or(document.ModelHash, new(signing.Hash))
+	}
+	if scheduled := next.predecessor.NextRecipe; scheduled != nil {
+		fmt.Fprintf(os.Stderr, "warning: the recipe that is scheduled for round %d needs a new vote\n", scheduled.FirstRound)
+	}
+	if next.predecessor.Model.RecipeBytes > 0 {
+		next.recipe, err = client.GetRecipe(ctx)
+	}
+	return next, err
+}
+
+func (c *genesisSuccessorCommand) buildRoster(next *successor) error {
+	members := slices.Clone(next.predecessor.Members)
+	isMember := func(participant genesis.Participant) bool {
+		return participant < genesis.Participant(len(members)) && !members[participant].Removed
+	}
+	for _, participant := range c.Remove {
+		if !isMember(participant) {
+			return inputErrorf("--remove: participant %d is not in the roster", participant)
+		}
+		members[participant].Removed = true
+	}
+	for participant, address := range c.Promote {
+		if !isMember(participant) {
+			return inputErrorf("--promote: participant %d is not in the successor's roster", participant)
+		}
+		members[participant].Full, members[participant].Address = true, address
+	}
+	next.participants = map[genesis.Participant]genesis.Participant{}
+	for index, member := range members {
+		if !member.Removed {
+			next.participants[genesis.Participant(index)], next.members = genesis.Participant(len(next.members)), append(next.members, member)
+		}
+	}
+	added, err := loadEntries(c.Add)
+	next.members = append(next.members, added...)
+	return cmp.Or(err, checkWeightsDeclared(members, added))
+}
+
+func (s successor) downloadCheckpoint(ctx context.Context, client *api.Client, path string) error {
+	checkpoint, err := client.Send(ctx, http.MethodGet, fmt.Sprint("/v1/checkpoints/", s.round), nil)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Close()
+	_, err = replaceFile(path, showProgress(checkpoint, "downloaded", 8*int64(s.predecessor.Model.ParameterCount())))
+	return err
+}
+
+// encodeGenesis returns the text of the genesis file. Its first line names the predecessor, and so is part of the network id.
+func (s successor) encodeGenesis(checkpointPath string, overrides map[string]any) ([]byte, error) {
+	file := genesis.File{Name: s.predecessor.Name, Settings: s.predecessor.Settings, Members: s.members}
+	file.Settings.State, file.Settings.ProtocolVersion = genesis.Running, genesis.ProtocolVersion
+	file.Settings.HolderSampling, file.Settings.Audit.Version1Thresholds = false, genesis.Version1Thresholds{}
+	if err := cmp.Or(file.Settings.Override(overrides), file.Settings.Validate()); err != nil {
+		return nil, inputErrorf("--set: %w", err)
+	}
+	files, err := huggingface.OpenModel([]string{checkpointPath}, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer files.Close()
+	options := model.ImportOptions{
+		ProtocolVersion: genesis.ProtocolVersion, CountFragments: func([]genesis.Tensor) (int, error) { return file.Settings.GetFragmentCount(), nil },
+	}
+	imported, err := model.ImportInitialModel(showProgress(files.NewReader(), "read", 0), options)
+	if err != nil {
+		return nil, err
+	}
+	if file.Model, err = imported.Describe(genesis.ProtocolVersion, s.recipe); err != nil {
+		return nil, err
+	}
+	if file.Settings.GetFragmentCount() == s.predecessor.Settings.GetFragmentCount() && file.Model.InitialHash != s.modelHash {
+		return nil, fmt.Errorf("the checkpoint has hash %s, but round %d has certified %s", file.Model.InitialHash, s.round, s.modelHash)
+	}
+	text, err := file.Encode()
+	return append(fmt.Appendf(nil, "# The successor of network %s after its round %d.\n", s.predecessor.NetworkID, s.round), text...), err
+}
+
+// buildNodeFiles is initCommand.buildFiles for a node that keeps the key, the addresses and the API credentials of config.
+func (s successor) buildNodeFiles(config node.ConfigFile, genesisText []byte) (_ *node.ConfigFile, files map[string][]byte, err error) {
+	config.GenesisFile, config.DataDirectory, config.BootstrapFile = "genesis.toml", "data", ""
+	if config.KeyFile, err = filepath.Abs(config.KeyFile); err != nil {
+		return nil, nil, err
+	}
+	files = map[string][]byte{config.GenesisFile: genesisText}
+	for name, path := range map[string]*string{
+		"api.token": &config.APITokenFile, node.DefaultReadTokenFile: &config.APIReadTokenFile, node.DefaultVoteTokenFile: &config.APIVoteTokenFile,
+		"api.crt": &config.APICertificateFile, "api.key": &config.APIKeyFile,
+	} {
+		if *path == "" {
+			continue
+		}
+		if files[name], err = input.ReadFile(*path, input.MaxTextBytes); err != nil {
+			return nil, nil, inputError{err}
+		}
+		*path = name
+	}
+	config.PeerAddresses = map[genesis.Participant]string{}
+	for previous, address := range s.predecessor.Addresses {
+		if participant, survives := s.participants[previous]; survives && s.members[participant].Address == s.predecessor.Members[previous].Address {
+			config.PeerAddresses[participant] = address
+		}
+	}
+	return &config, files, nil
+}
