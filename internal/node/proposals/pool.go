@@ -131,6 +131,9 @@ func (p *Pool) Add(change certificate.Change) error { return p.add(p.getConfig()
 
 // add does nothing if the pool has left config. It verifies without the mutex, which the event loop takes.
 func (p *Pool) add(config *genesis.Config, change certificate.Change) error {
+	if size := len(change.Amendment); size > config.MaxAmendmentBytes() {
+		return fmt.Errorf("the amendment has %d bytes, expected at most %d", size, config.MaxAmendmentBytes())
+	}
 	approvals, isKnown, err := p.selectNewApprovals(change)
 	if err != nil || len(approvals) == 0 {
 		return err
@@ -178,7 +181,7 @@ func (p *Pool) findSponsor(change certificate.Change) (*sponsor, error) {
 }
 
 func getSponsorCost(change certificate.Change) int {
-	return min(1+(len(change.Amendment)-1)/genesis.ShortAmendmentBytes, MaxPerSponsor)
+	return 1 + (len(change.Amendment)-1)/genesis.ShortAmendmentBytes
 }
 
 // mergeApprovals adds a change that is verified under p.config. It requires p.mutex.

@@ -70,6 +70,20 @@ func TestOneSignerCannotFillThePool(t *testing.T) {
 	}
 }
 
+func TestLongProposalCountsOncePerShortAmendment(t *testing.T) {
+	network := testnetwork.New(4, 4)
+	pool, _ := Load(memoryfs.New(), network.Config)
+	change := buildChange(network, 100)
+	change.Amendment += "#" + strings.Repeat("x", (MaxPerSponsor-2)*genesis.ShortAmendmentBytes)
+	change.Approvals.Signatures = []certificate.Signature{{Signer: 0, Signature: network.Keys[0].Sign(change.Message(network.Config.NetworkID))}}
+	if err := errors.Join(pool.Add(change), pool.Add(buildChange(network, 1, 0))); err != nil {
+		t.Fatal(err)
+	}
+	if err := pool.Add(buildChange(network, 2, 0)); !errors.Is(err, ErrLimit) {
+		t.Errorf("error is %v, expected ErrLimit", err)
+	}
+}
+
 func TestConcurrentAddsKeepTheLimitAndEachApprovalOnce(t *testing.T) {
 	network := testnetwork.New(4, 4)
 	pool, _ := Load(memoryfs.New(), network.Config)
