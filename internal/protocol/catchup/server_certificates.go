@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// batchBytes ends a batch of certificates. The round that crosses it has at most
-	// 790 KB, at genesis.MaxMembers, so a batch fits transport.MaxMessageBytes.
+	// batchBytes ends a batch of certificates. A round that would take it beyond maxBatchBytes starts the next one.
+	// One round has under 1 MB, at genesis.MaxMembers, so a batch fits transport.MaxMessageBytes.
 	batchBytes     = 224 << 10
+	maxBatchBytes  = 1000 << 10
 	maxBatchRounds = 512
 	// maxDecisionBytesPerMember covers a table entry and a signature.
 	maxDecisionBytesPerMember = 101 + certificate.ReportSize
@@ -51,11 +52,11 @@ func (s Server) listCertificates(input *Input, progress *nodepb.Progress, maxRou
 			}
 			entry.Model = model.Append(nil)
 		}
-		if entry.Decision == nil && entry.Model == nil {
+		size := len(entry.Decision) + len(entry.Model)
+		if size == 0 || len(batch) > 0 && byteCount+size > maxBatchBytes {
 			break
 		}
-		batch = append(batch, entry)
-		byteCount += len(entry.Decision) + len(entry.Model)
+		batch, byteCount = append(batch, entry), byteCount+size
 	}
 	input.Cost += byteCount
 	return batch
