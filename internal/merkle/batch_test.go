@@ -33,6 +33,17 @@ func TestHashLeavesEqualsHashLeaf(t *testing.T) {
 	}
 }
 
+// The expected value was computed from docs/protocol.md with Python's hashlib.
+func TestHashSlicedFollowsTheSpecification(t *testing.T) {
+	body := make([]byte, 20_003)
+	for index := range body {
+		body[index] = byte(index % 251)
+	}
+	if hash, expected := HashSliced([]byte("p"), body), "6255bfa0ee36efadfb43f638f70a1f731a779ec1ae8250fc2d3e160886c0a8bd"; hash.String() != expected {
+		t.Errorf("the hash is %s, expected %s", hash, expected)
+	}
+}
+
 func BenchmarkHashLeaves(b *testing.B) {
 	const chunkBytes = 256 << 10
 	messages, leaves := newRandomMessages(rand.NewChaCha8([32]byte{}), BatchSize, 39, chunkBytes), make([]signing.Hash, BatchSize)

@@ -6,8 +6,8 @@ import (
 	"math"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
@@ -65,42 +65,25 @@ func hashValueChildren(left, right certificate.ValueDigest) certificate.ValueDig
 	return certificate.ValueDigest(hash[:])
 }
 
-// hashPieceValues returns the leaf of a piece, which is zero if all its values are. It omits the trailer, and the planes of zero blocks.
+// hashPieceValues returns the leaf of a piece, which is zero if all its values are. It covers the groups without the planes of
+// zero scales, and the nonzero averaged values.
 func hashPieceValues(layout codec.Layout, stripe int, piece []byte) certificate.ValueDigest {
-	const recordBytes, bufferBytes = 29, 4096
-	hasher, buffer, cursor, isZero := sha256.New(), make([]byte, 1, bufferBytes), layout.NewBlockCursor(), true
-	var group codec.Group
-	for index := range layout.GetBlockCount(stripe) {
-		if uint(index)%codec.GroupBlocks == 0 {
-			layout.LoadGroup(&group, piece, index/codec.GroupBlocks)
-		}
-		block := group.GetBlock(index)
-		words := [3]uint64{block.Plane0, block.Plane1, block.Plane2}
-		if block.ScaleCode == 0 {
-			words = [3]uint64{}
-			if cursor.GetSpan(layout.GetGlobalBlock(stripe, index)).Kind == genesis.Averaged {
-				for position, value := range layout.DecodeRaw(piece, index, piece[layout.LocateExtension(stripe, index):]) {
-					if value != 0 {
-						words[position/2] |= uint64(math.Float32bits(value)) << (32 * (position % 2))
-					}
+	var records []byte
+	for _, blocks := range layout.ListAveragedBlocks(stripe) {
+		extension := piece[layout.LocateExtension(stripe, blocks.Start):]
+		for index := blocks.Start; index < blocks.End; index++ {
+			for position, value := range layout.DecodeRaw(piece, index, extension[(index-blocks.Start)*layout.GetExtensionBytes():]) {
+				if value != 0 {
+					records = binary.LittleEndian.AppendUint32(records, uint32(index))
+					records = binary.LittleEndian.AppendUint32(append(records, byte(position)), math.Float32bits(value))
 				}
 			}
-			if words == [3]uint64{} {
-				continue
-			}
-		}
-		if len(buffer)+recordBytes > bufferBytes {
-			hasher.Write(buffer)
-			buffer = buffer[:0]
-		}
-		buffer, isZero = append(binary.LittleEndian.AppendUint32(buffer, uint32(index)), block.ScaleCode), false
-		for _, word := range words {
-			buffer = binary.LittleEndian.AppendUint64(buffer, word)
 		}
 	}
-	if isZero {
+	groups, hasScale := layout.ClearUnscaledPlanes(piece[:layout.GetGroupCount(stripe)*layout.GroupBytes()])
+	if !hasScale && records == nil {
 		return certificate.ValueDigest{}
 	}
-	hasher.Write(buffer)
-	return certificate.ValueDigest(hasher.Sum(nil))
+	hash := merkle.HashSliced(records, groups)
+	return certificate.ValueDigest(hash[:])
 }

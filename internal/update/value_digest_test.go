@@ -28,7 +28,7 @@ func TestValueDigestDependsOnlyOnTheValues(t *testing.T) {
 	}
 	// The expected value was computed from docs/protocol.md with Python's hashlib.
 	layout.SetBlock(pieces[2], 1, codec.Block{ScaleCode: 9, Plane0: 1, Plane1: 2, Plane2: 3})
-	if digest, expected := buildValueTree(layout, pieces)[1], "52c9ab9f9bdd61abbbf3f41ce618e1f8"; hex.EncodeToString(digest[:]) != expected {
+	if digest, expected := buildValueTree(layout, pieces)[1], "a95ad63b34eeb080f0de8b634429424f"; hex.EncodeToString(digest[:]) != expected {
 		t.Errorf("the digest is %x, expected %s", digest, expected)
 	}
 }
