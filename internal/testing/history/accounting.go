@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -78,6 +79,10 @@ func (h *History) findCatchUpEnd(node int, at Time) (end Time) {
 	for _, start := range h.nodes[node].uncleanStarts {
 		if !start.IsRolledBack && node < len(h.GetConfig(1).Members) {
 			continue
+		}
+		// A lab that starts before it is added can download nothing until then.
+		for ; !h.GetConfig(start.openRound).IsActive(genesis.Participant(node)) && h.rounds[start.openRound+1] != nil; start.openRound++ {
+			start.Time = max(start.Time, h.getMilestones(h.rounds[start.openRound+1]).open)
 		}
 		byteCount := model.GetCheckpointSize(h.GetConfig(start.openRound), start.openRound)
 		transferTime := getTransferTime(8*float64(byteCount), h.scenario.GetNodeSettings(node).DownloadMbit)

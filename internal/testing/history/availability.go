@@ -106,7 +106,7 @@ func (h *History) addProcessEntry(entry Entry) {
 		}
 	case KindStart:
 		h.endExternalFault(entry)
-		if (node.hasStarted || h.finalizedRound > 0) && (entry.IsRolledBack || !h.wasStoppedCleanly(entry.Node)) {
+		if (node.hasStarted || h.finalizedRound > 0 || entry.Node >= len(h.GetConfig(1).Members)) && (entry.IsRolledBack || !h.wasStoppedCleanly(entry.Node)) {
 			node.uncleanStarts = append(node.uncleanStarts, uncleanStart{entry, h.finalizedRound + 1})
 		}
 		node.hasStarted, node.isUp, node.isSuspended = true, true, false
