@@ -94,7 +94,7 @@ func (r *Round) auditPieces(job *dispersal.Audit) []audit.Verdict {
 		case err != nil:
 			job.Stripes &^= 1 << stripe
 		case fingerprint.ComputePiece(r.Layout, stripe, piece) != reader.getClaimedFingerprint(),
-			r.Layout.HasValueProof && update.ComputeValueDigest(r.Layout, stripe, piece) != job.Header.ValueDigest:
+			r.Layout.HasValueProof && update.ComputeValueDigest(r.Layout, stripe, piece, reader.getClaimedFingerprint()) != job.Header.ValueDigest:
 			refusal := &audit.Refusal{Reason: audit.ReasonMalformed, Stripe: stripe}
 			verdicts = append(verdicts, audit.Verdict{Header: job.Header, Refusal: refusal})
 		default:

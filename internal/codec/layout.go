@@ -125,19 +125,10 @@ func (l Layout) GetBlockCount(stripe int) int { return l.countBlocksBefore(strip
 type BlockRange struct{ Start, End int }
 
 // ListTrainedBlocks returns the range of each trained tensor that has a block in stripe.
-func (l Layout) ListTrainedBlocks(stripe int) []BlockRange {
-	return l.listBlocks(stripe, l.tensors, genesis.Trained)
-}
-
-// ListAveragedBlocks is ListTrainedBlocks for the averaged tensors.
-func (l Layout) ListAveragedBlocks(stripe int) []BlockRange {
-	return l.listBlocks(stripe, l.averagedTensors, genesis.Averaged)
-}
-
-func (l Layout) listBlocks(stripe int, tensors []tensorBlocks, kind genesis.TensorKind) (ranges []BlockRange) {
-	for _, tensor := range tensors {
+func (l Layout) ListTrainedBlocks(stripe int) (ranges []BlockRange) {
+	for _, tensor := range l.tensors {
 		blocks := BlockRange{l.countBlocksBefore(stripe, tensor.firstBlock), l.countBlocksBefore(stripe, tensor.endBlock)}
-		if tensor.Kind == kind && blocks.Start < blocks.End {
+		if tensor.Kind == genesis.Trained && blocks.Start < blocks.End {
 			ranges = append(ranges, blocks)
 		}
 	}

@@ -3,7 +3,6 @@ package codec
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 )
 
 // Width is the number of bit planes that a group stores per block: 1, 2 or 3. The levels of a width are
@@ -69,32 +68,6 @@ func (w Width) SetBlock(piece []byte, index int, block Block) {
 		binary.LittleEndian.PutUint64(planes[planeBytes:], block.Plane1)
 	}
 	binary.LittleEndian.PutUint64(planes[(w-1)*planeBytes:], block.Plane2)
-}
-
-// ClearUnscaledPlanes returns groups with zeros in the planes of each block whose scale code is 0, and whether any other block
-// exists. It copies groups only if that changes them.
-func (w Width) ClearUnscaledPlanes(groups []byte) (cleared []byte, hasScale bool) {
-	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
-	cleared = groups
-	for start := 0; start < len(groups); start += w.GroupBytes() {
-		codes := binary.LittleEndian.Uint64(groups[start:])
-		hasScale = hasScale || codes != 0
-		if hasZeroByte := (codes-lowBits)&^codes&highBits != 0; !hasZeroByte {
-			continue
-		}
-		for lane, code := range groups[start:][:GroupBlocks] {
-			for offset := start + GroupBlocks + 8*lane; code == 0 && offset < start+w.GroupBytes(); offset += planeBytes {
-				if binary.LittleEndian.Uint64(groups[offset:]) == 0 {
-					continue
-				}
-				if &cleared[0] == &groups[0] {
-					cleared = slices.Clone(groups)
-				}
-				clear(cleared[offset:][:8])
-			}
-		}
-	}
-	return cleared, hasScale
 }
 
 // locateRawValue returns the bytes of value position of an averaged block: in its planes, or else in its extension.

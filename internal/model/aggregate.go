@@ -31,8 +31,9 @@ const (
 	typicalNormMargin = 2 << codec.KeyMantissaBits
 )
 
-// tileSlots bounds the tiles in memory over all concurrent AggregateStripe calls.
-var tileSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), 32))
+// tileSlots bounds the tiles in memory over all concurrent AggregateStripe calls. It leaves one of three or more processors to the
+// vote: while all are busy, the runtime polls the network only every 10 ms.
+var tileSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 2), runtime.GOMAXPROCS(0), 32))
 
 var tilePool = sync.Pool{New: func() any { return new(tile) }}
 

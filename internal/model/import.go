@@ -21,7 +21,7 @@ import (
 const maxInitialMomentum = 1 << 21
 
 // maxSplitterCallers is more goroutines than one reader can supply with values.
-const maxSplitterCallers = 8
+const maxSplitterCallers = 16
 
 var errWrongModelHash = errors.New("the contents do not have the recorded model_hash")
 
@@ -124,8 +124,7 @@ func (o ImportOptions) importSafetensors(reader io.Reader) (ImportedModel, error
 	if err != nil {
 		return ImportedModel{}, err
 	}
-	hashes, err := target.finish()
-	return ImportedModel{tensors, hashes, 2}, err
+	return ImportedModel{tensors, target.getHashes(), 2}, nil
 }
 
 // importState keeps format version 1 if the run can start from it.
@@ -143,8 +142,7 @@ func (o ImportOptions) importState(tensors []genesis.Tensor, state *State) (Impo
 	state.migrate()
 	target := newSplitter(fragments, o.Write)
 	err = target.addValues(state.data[checkpointHeaderSize:], 0)
-	hashes, writeError := target.finish()
-	return ImportedModel{tensors, hashes, 2}, cmp.Or(err, writeError)
+	return ImportedModel{tensors, target.getHashes(), 2}, err
 }
 
 func (o ImportOptions) importCheckpoint(reader io.Reader, description checkpointDescription) (ImportedModel, error) {
@@ -171,16 +169,11 @@ func (o ImportOptions) importCheckpoint(reader io.Reader, description checkpoint
 	if len(fragments) != description.FragmentCount {
 		splitters = append(splitters, newSplitter(shape.Partition(description.FragmentCount), nil))
 	}
-	readError := splitValues(reader, count, splitters)
-	hashes := make([]genesis.FragmentHashes, len(splitters))
-	for index, target := range splitters {
-		hashes[index], err = target.finish()
-		readError = cmp.Or(readError, err)
+	err = splitValues(reader, count, splitters)
+	if err == nil && splitters[len(splitters)-1].getHashes().ModelHash() != description.ModelHash {
+		err = errWrongModelHash
 	}
-	if readError == nil && hashes[len(hashes)-1].ModelHash() != description.ModelHash {
-		readError = errWrongModelHash
-	}
-	return ImportedModel{shape.Tensors, hashes[0], 2}, readError
+	return ImportedModel{shape.Tensors, splitters[0].getHashes(), 2}, err
 }
 
 // splitValues gives each of splitters the rest of reader, which must be valid weights and momenta of parameterCount parameters.

@@ -112,15 +112,13 @@ func (s *State) ApplyArriving(results [][]byte, step Step, waitForPrefix func(st
 
 // hashChunks sets the leaves that are zero, of the chunks within the bytes [start, end).
 func (s *State) hashChunks(leaves []signing.Hash, start, end int) {
-	first, last := (start+CheckpointChunkSize-1)/CheckpointChunkSize, end/CheckpointChunkSize
-	for first < last {
-		count := 0
-		for first+count < last && leaves[first+count].IsZero() {
-			count++
+	blob, first := s.GetBlob(), (start+CheckpointChunkSize-1)/CheckpointChunkSize
+	parallel.ForEach(end/CheckpointChunkSize-first, func(offset int) {
+		if index := first + offset; leaves[index].IsZero() {
+			from, to := blob.GetChunkRange(index)
+			leaves[index] = blob.HashChunk(index, s.data[from:to])
 		}
-		s.GetBlob().HashChunks(leaves[first:first+count], first, s.data)
-		first += count + 1
-	}
+	})
 }
 
 func (s *State) newRules(results [][]byte, step Step) Rules {

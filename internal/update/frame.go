@@ -99,7 +99,7 @@ func (f Format) GetOrigin(participant genesis.Participant) Origin {
 func (f Format) hashSegment(frame Frame) signing.Hash {
 	id := frame.GetID()
 	prefix := f.GetOrigin(id.Participant).newMessage("sealed-segment").Uint32(uint32(id.Index))
-	return frame.GetTerm().Embed(merkle.HashSliced(prefix, frame[f.GetFrameHeaderBytes():]))
+	return frame.GetTerm().Embed(merkle.HashLeaf(prefix, frame[f.GetFrameHeaderBytes():]))
 }
 
 func hashChildren(left, right signing.Hash) signing.Hash {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -33,7 +32,8 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 	}
 	origin := f.GetOrigin(participant)
 	cipher, commitment := NewCipher(origin, key), origin.CommitToKey(key)
-	values := buildValueTree(f.Layout, pieces)
+	terms := computeTerms(f.Layout, pieces)
+	values := buildValueTree(f.Layout, pieces, terms)
 	frames := make([]Frame, f.SegmentCount)
 	// Node i has the children 2i and 2i+1. The leaves beyond the last segment are zero.
 	firstLeaf := 1 << f.getProofLength()
@@ -44,8 +44,7 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 		binary.BigEndian.PutUint32(frame, uint32(participant))
 		binary.BigEndian.PutUint32(frame[indexOffset:], uint32(index))
 		if index%f.GetSegmentsPerPiece() == 0 {
-			term := fingerprint.ComputePiece(f.Layout, stripe, pieces[stripe])
-			copy(frame[termOffset:], term[:])
+			copy(frame[termOffset:], terms[stripe][:])
 		}
 		copy(frame[commitmentOffset:], commitment[:])
 		plaintext := pieces[stripe][start:end]

@@ -6,25 +6,34 @@ import (
 	"math"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
 // An update's certificate.ValueDigest is the root of a Merkle tree with one leaf per stripe. Each piece's trailer starts
 // with the proof of its leaf, so a holder verifies the digest from one piece. Unlike a fingerprint, a lab cannot give the
-// digest of another lab's update to other values.
+// digest of another lab's update to other values while that update is sealed.
 
 // valueTree has the root at index 1. Node i has the children 2i and 2i+1, and the leaves beyond the last stripe are zero.
 type valueTree []certificate.ValueDigest
 
-func buildValueTree(layout codec.Layout, pieces [][]byte) valueTree {
+func computeTerms(layout codec.Layout, pieces [][]byte) []fingerprint.Fingerprint {
+	terms := make([]fingerprint.Fingerprint, len(pieces))
+	parallel.ForEach(len(pieces), func(stripe int) { terms[stripe] = fingerprint.ComputePiece(layout, stripe, pieces[stripe]) })
+	return terms
+}
+
+func buildValueTree(layout codec.Layout, pieces [][]byte, terms []fingerprint.Fingerprint) valueTree {
 	firstLeaf := 1 << layout.GetValueProofLength()
 	tree := make(valueTree, 2*firstLeaf)
 	if !layout.HasValueProof {
 		return tree
 	}
-	parallel.ForEach(len(pieces), func(stripe int) { tree[firstLeaf+stripe] = hashPieceValues(layout, stripe, pieces[stripe]) })
+	for stripe, piece := range pieces {
+		tree[firstLeaf+stripe] = hashPieceValues(layout, stripe, piece, terms[stripe])
+	}
 	for node := firstLeaf - 1; node > 0; node-- {
 		tree[node] = hashValueChildren(tree[2*node], tree[2*node+1])
 	}
@@ -39,9 +48,10 @@ func (t valueTree) encodeProof(stripe int) (proof []byte) {
 	return proof
 }
 
-// ComputeValueDigest returns the digest that the values and the proof of a plaintext piece give. It requires layout.HasValueProof.
-func ComputeValueDigest(layout codec.Layout, stripe int, piece []byte) certificate.ValueDigest {
-	digest, proof := hashPieceValues(layout, stripe, piece), piece[len(piece)-layout.GetTrailerBytes():]
+// ComputeValueDigest returns the digest that the values and the proof of a plaintext piece give. term is the piece's
+// fingerprint. It requires layout.HasValueProof.
+func ComputeValueDigest(layout codec.Layout, stripe int, piece []byte, term fingerprint.Fingerprint) certificate.ValueDigest {
+	digest, proof := hashPieceValues(layout, stripe, piece, term), piece[len(piece)-layout.GetTrailerBytes():]
 	for level := range layout.GetValueProofLength() {
 		// A sibling beyond the last stripe counts as zero, or a lab could vary the digest of the same values.
 		var sibling certificate.ValueDigest
@@ -65,25 +75,37 @@ func hashValueChildren(left, right certificate.ValueDigest) certificate.ValueDig
 	return certificate.ValueDigest(hash[:])
 }
 
-// hashPieceValues returns the leaf of a piece, which is zero if all its values are. It covers the groups without the planes of
-// zero scales, and the nonzero averaged values.
-func hashPieceValues(layout codec.Layout, stripe int, piece []byte) certificate.ValueDigest {
-	var records []byte
-	for _, blocks := range layout.ListAveragedBlocks(stripe) {
-		extension := piece[layout.LocateExtension(stripe, blocks.Start):]
-		for index := blocks.Start; index < blocks.End; index++ {
-			for position, value := range layout.DecodeRaw(piece, index, extension[(index-blocks.Start)*layout.GetExtensionBytes():]) {
-				if value != 0 {
-					records = binary.LittleEndian.AppendUint32(records, uint32(index))
-					records = binary.LittleEndian.AppendUint32(append(records, byte(position)), math.Float32bits(value))
+// maxRecordCount blocks have too many values to guess. Hashing all would cost as much as the verification of the segments.
+const maxRecordCount = 64
+
+// hashPieceValues returns the leaf of a piece, which is zero if all its values are. It covers the piece's fingerprint term, and
+// its first blocks with a nonzero value.
+func hashPieceValues(layout codec.Layout, stripe int, piece []byte, term fingerprint.Fingerprint) certificate.ValueDigest {
+	message, cursor, recordCount := append([]byte{0}, term[:]...), layout.NewBlockCursor(), 0
+	for index := 0; index < layout.GetBlockCount(stripe) && recordCount < maxRecordCount; index++ {
+		block := layout.GetBlock(piece, index)
+		words := [3]uint64{block.Plane0, block.Plane1, block.Plane2}
+		if block.ScaleCode == 0 {
+			words = [3]uint64{}
+			if cursor.GetSpan(layout.GetGlobalBlock(stripe, index)).Kind == genesis.Averaged {
+				for position, value := range layout.DecodeRaw(piece, index, piece[layout.LocateExtension(stripe, index):]) {
+					if value != 0 {
+						words[position/2] |= uint64(math.Float32bits(value)) << (32 * (position % 2))
+					}
 				}
 			}
+			if words == [3]uint64{} {
+				continue
+			}
+		}
+		message, recordCount = append(binary.LittleEndian.AppendUint32(message, uint32(index)), block.ScaleCode), recordCount+1
+		for _, word := range words {
+			message = binary.LittleEndian.AppendUint64(message, word)
 		}
 	}
-	groups, hasScale := layout.ClearUnscaledPlanes(piece[:layout.GetGroupCount(stripe)*layout.GroupBytes()])
-	if !hasScale && records == nil {
+	if recordCount == 0 {
 		return certificate.ValueDigest{}
 	}
-	hash := merkle.HashSliced(records, groups)
+	hash := sha256.Sum256(message)
 	return certificate.ValueDigest(hash[:])
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 )
 
 func newProofLayout(stripeCount int) (layout codec.Layout, zeroPieces [][]byte) {
@@ -19,16 +20,20 @@ func newProofLayout(stripeCount int) (layout codec.Layout, zeroPieces [][]byte) 
 	return layout, zeroPieces
 }
 
+func computeDigest(layout codec.Layout, stripe int, piece []byte) certificate.ValueDigest {
+	return ComputeValueDigest(layout, stripe, piece, fingerprint.ComputePiece(layout, stripe, piece))
+}
+
 func TestValueDigestDependsOnlyOnTheValues(t *testing.T) {
 	layout, pieces := newProofLayout(3)
 	layout.SetBlock(pieces[0], 0, codec.Block{Plane0: 7})
 	layout.WriteTrailer(0, pieces[0], codec.Trailer{StepCount: 5})
-	if digest := buildValueTree(layout, pieces)[1]; digest != (certificate.ValueDigest{}) {
+	if digest := buildValueTree(layout, pieces, computeTerms(layout, pieces))[1]; digest != (certificate.ValueDigest{}) {
 		t.Errorf("a zero update has digest %x, expected zero", digest)
 	}
 	// The expected value was computed from docs/protocol.md with Python's hashlib.
 	layout.SetBlock(pieces[2], 1, codec.Block{ScaleCode: 9, Plane0: 1, Plane1: 2, Plane2: 3})
-	if digest, expected := buildValueTree(layout, pieces)[1], "a95ad63b34eeb080f0de8b634429424f"; hex.EncodeToString(digest[:]) != expected {
+	if digest, expected := buildValueTree(layout, pieces, computeTerms(layout, pieces))[1], "3307e3f425496f22bc07f61256806be6"; hex.EncodeToString(digest[:]) != expected {
 		t.Errorf("the digest is %x, expected %s", digest, expected)
 	}
 }
@@ -58,9 +63,9 @@ func FuzzComputeValueDigest(f *testing.F) {
 			NewCipher(format.GetOrigin(1), SealKey{1}).XORKeyStream(pieces[stripe][start:end], frame[format.GetFrameHeaderBytes():], stripe, start)
 		}
 		for stripe, piece := range pieces {
-			digest := ComputeValueDigest(layout, stripe, piece)
+			digest := computeDigest(layout, stripe, piece)
 			piece[0] ^= 1
-			if changed := ComputeValueDigest(layout, stripe, piece); digest != payload.ValueDigest || changed == digest {
+			if changed := computeDigest(layout, stripe, piece); digest != payload.ValueDigest || changed == digest {
 				t.Errorf("stripe %d gives digest %x, and %x after a change, expected %x only before", stripe, digest, changed, payload.ValueDigest)
 			}
 		}
@@ -74,7 +79,7 @@ func TestPiecesOfATreeWithANonzeroPaddingLeafGiveNoCommonDigest(t *testing.T) {
 		layout.SetBlock(pieces[0], 0, codec.Block{ScaleCode: 9})
 		firstLeaf := 1 << layout.GetValueProofLength()
 		for paddingIndex := stripeCount; paddingIndex < firstLeaf; paddingIndex++ {
-			tree := buildValueTree(layout, pieces)
+			tree := buildValueTree(layout, pieces, computeTerms(layout, pieces))
 			tree[firstLeaf+paddingIndex] = certificate.ValueDigest{1}
 			for node := firstLeaf - 1; node > 0; node-- {
 				tree[node] = hashValueChildren(tree[2*node], tree[2*node+1])
@@ -82,7 +87,7 @@ func TestPiecesOfATreeWithANonzeroPaddingLeafGiveNoCommonDigest(t *testing.T) {
 			validCount := 0
 			for stripe, piece := range pieces {
 				copy(piece[len(piece)-layout.GetTrailerBytes():], tree.encodeProof(stripe))
-				if ComputeValueDigest(layout, stripe, piece) == tree[1] {
+				if computeDigest(layout, stripe, piece) == tree[1] {
 					validCount++
 				}
 			}
@@ -93,17 +98,12 @@ func TestPiecesOfATreeWithANonzeroPaddingLeafGiveNoCommonDigest(t *testing.T) {
 	}
 }
 
-// BenchmarkComputeValueDigest hashes every piece of an update of 40M parameters at 3 bits, on one thread.
-func BenchmarkComputeValueDigest(b *testing.B) {
-	layout := codec.NewLayout([]genesis.Tensor{{Shape: []int{40_000_000}}}, genesis.MaxStripes)
-	layout.HasStepCount, layout.HasValueProof = true, true
-	var pieces [][]byte
-	for stripe := range layout.StripeCount {
-		pieces = append(pieces, bytes.Repeat([]byte{9}, layout.GetPieceSize(stripe)))
-	}
-	for b.Loop() {
-		for stripe, piece := range pieces {
-			ComputeValueDigest(layout, stripe, piece)
-		}
+func TestValueDigestCoversTheBlocksAfterItsRecords(t *testing.T) {
+	layout := codec.NewVectorLayout(2*maxRecordCount*codec.BlockSize, 1)
+	layout.HasValueProof = true
+	piece := bytes.Repeat([]byte{9}, layout.GetPieceSize(0))
+	digest := computeDigest(layout, 0, piece)
+	if layout.SetBlock(piece, 2*maxRecordCount-1, codec.Block{ScaleCode: 9}); computeDigest(layout, 0, piece) == digest {
+		t.Errorf("the digest is still %x after a change of the last block", digest)
 	}
 }

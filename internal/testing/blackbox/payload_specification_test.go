@@ -214,18 +214,6 @@ func (c config) encryptPiece(id updateID, sealKey hexBytes, stripe int, p piece)
 	return data
 }
 
-// hashSlices is sliced(data) of docs/protocol.md.
-func hashSlices(data []byte) (sliced []byte) {
-	if len(data) < 16384 {
-		return data
-	}
-	size := len(data) / 16
-	for index := range 16 {
-		sliced = append(sliced, hashFields("\x00", data[index*size:][:size])...)
-	}
-	return append(sliced, data[16*size:]...)
-}
-
 // computePayloadHash seals the update with its lab's private key.
 func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes {
 	sealKey := c.deriveSealKey(id.round, key)
@@ -239,7 +227,7 @@ func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes
 		data, term := c.encryptPiece(id, sealKey, stripe, p), p.computeFingerprintTerm(stripe, len(pieces))
 		for range segmentCount {
 			size := min(segmentSize, len(data))
-			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-segment", uint32(len(nodes)), hashSlices(data[:size]))))
+			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-segment", uint32(len(nodes)), data[:size])))
 			data, term = data[size:], 0
 		}
 	}
