@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
@@ -113,6 +114,17 @@ func TestLargestEventAndReplyFitIntoAMessage(t *testing.T) {
 	config.Members = make([]genesis.Member, genesis.MaxMembers)
 	if size := dag.GetMaxEnvelopeBytes(config) + 2*itemOverheadBytes + genesis.MaxMembers/8; size > MaxMessageBytes {
 		t.Errorf("a message with one event has up to %d bytes, the limit is %d", size, MaxMessageBytes)
+	}
+}
+
+func TestModelNotesOfTheLargestRosterSpread(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.connectAll()
+	for index := range byte(MaxModelNoteCount) {
+		n.publishNote(0, NoteModel, bytes.Repeat([]byte{index}, modelNoteBytes+certificate.MaxStandingsBytes))
+	}
+	if n.RunUntil(time.Second); len(n.nodes[1].notes) != MaxModelNoteCount {
+		t.Errorf("node 1 has %d notes, expected %d", len(n.nodes[1].notes), MaxModelNoteCount)
 	}
 }
 

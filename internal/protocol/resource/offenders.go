@@ -20,8 +20,12 @@ const (
 // QueryLimit bounds the calls that one state machine of a correct node makes to one peer.
 var QueryLimit = Limit{Rate: 4, Burst: 8}
 
-// callLimit covers the QueryLimit of catch-up and of the signer, and 16 calls that the transport has held back.
-var callLimit = Limit{Rate: 2 * QueryLimit.Rate, Burst: 2*QueryLimit.Burst + 16}
+// maxHeldCallCount bounds the calls of a correct peer that reach the event loop at once after a pause of the node or of the path.
+// They include those that the caller has cancelled. Its socket holds at most 30 s of calls, and its queue of tasks 256.
+const maxHeldCallCount = 512
+
+// callLimit covers the QueryLimit of catch-up and of the signer, and the held calls.
+var callLimit = Limit{Rate: 2 * QueryLimit.Rate, Burst: 2*QueryLimit.Burst + maxHeldCallCount}
 
 // Offenders remembers the full nodes whose gossip was invalid or whose gossip or calls were a flood, and suspends them at once, and then for as long
 // as a ban would last. This is local policy. See journal/flooders.md.

@@ -90,7 +90,7 @@ func TestReleasedPeerIsSuspendedOnlyIfItOffendsAgain(t *testing.T) {
 
 func TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines(t *testing.T) {
 	o := newTestOffenders()
-	for now := time.Duration(0); now < 10*time.Second; now += time.Second / time.Duration(QueryLimit.Rate) {
+	for now := time.Duration(0); now < 140*time.Second; now += time.Second / time.Duration(QueryLimit.Rate) {
 		for peer, callCount := range []int{2, 3} {
 			for range callCount {
 				o.AddCall(now, genesis.Participant(peer))
@@ -99,5 +99,16 @@ func TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines(t *testing.T) {
 	}
 	if actual := o.ListSuspended(1, true); !slices.Equal(actual, []genesis.Participant{1}) {
 		t.Errorf("%v are suspended, expected [1]", actual)
+	}
+}
+
+func TestCallsThatAPauseHasHeldAreNoOffence(t *testing.T) {
+	const queuedTaskCount, servedCallCount, stallSeconds = 256, 32, 30
+	o := newTestOffenders()
+	for range queuedTaskCount + servedCallCount + int(2*QueryLimit.Rate)*stallSeconds {
+		o.AddCall(time.Minute, 0)
+	}
+	if actual := o.ListSuspended(1, true); len(actual) > 0 {
+		t.Errorf("%v are suspended, expected none", actual)
 	}
 }
