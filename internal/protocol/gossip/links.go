@@ -116,14 +116,7 @@ func (r *Round) updateDelays(p *peer) {
 // IsLost reports whether over two thirds of creator's base neighbours claim that their link to it is down. Faulty nodes can
 // rarely cause that, and it may be stale for the rest of the round in which creator returns.
 func (r *Round) IsLost(creator genesis.Creator) bool {
-	neighbors, downCount := r.topology.GetNeighbors(creator), 0
-	for index, neighbor := range neighbors {
-		// The creator's own claims, which are part of linkDelays, must not count.
-		if r.topology.linkDelays[creator][index] == linkDown && r.topology.getClaim(neighbor, creator) == linkDown {
-			downCount++
-		}
-	}
-	return 3*downCount > 2*len(neighbors)
+	return 3*int(r.topology.downCounts[creator]) > 2*len(r.topology.GetNeighbors(creator))
 }
 
 // getClaim returns what creator claims of its link to neighbor, or 0 without its link note.
@@ -136,8 +129,15 @@ func (t *Topology) getClaim(creator, neighbor genesis.Creator) byte {
 
 // setClaims takes one claim for each base neighbour of creator.
 func (t *Topology) setClaims(creator genesis.Creator, claims []byte) {
+	previous := t.claims[creator]
 	t.claims[creator] = claims
 	for index, neighbor := range t.adjacency[creator] {
+		if previous != nil && previous[index] == linkDown {
+			t.downCounts[neighbor]--
+		}
+		if claims[index] == linkDown {
+			t.downCounts[neighbor]++
+		}
 		delay := max(claims[index], t.getClaim(neighbor, creator))
 		t.linkDelays[creator][index], t.linkDelays[neighbor][slices.Index(t.adjacency[neighbor], creator)] = delay, delay
 	}

@@ -26,6 +26,8 @@ type Topology struct {
 	claims [][]byte
 	// linkDelays holds the greater of the two ends' claims, in the order of adjacency.
 	linkDelays [][maxBaseDegree]byte
+	// downCounts holds, by creator, the number of its base neighbours that claim linkDown for it.
+	downCounts []uint8
 	// roundTrips holds this node's measurements, by creator index.
 	roundTrips map[genesis.Creator]time.Duration
 }
@@ -83,5 +85,8 @@ func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
 // copyGraph returns a Topology that shares t's graph and knows no delays.
 func (t *Topology) copyGraph() *Topology {
 	count := len(t.adjacency)
-	return &Topology{adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][maxBaseDegree]byte, count), roundTrips: map[genesis.Creator]time.Duration{}}
+	return &Topology{
+		adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][maxBaseDegree]byte, count),
+		downCounts: make([]uint8, count), roundTrips: map[genesis.Creator]time.Duration{},
+	}
 }

@@ -10,9 +10,10 @@
 package machine
 
 import (
+	"bytes"
 	"errors"
-	"reflect"
 	"time"
+	"unsafe"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
@@ -127,8 +128,12 @@ func (o *Output) Disconnect(peer genesis.Participant, cause error) {
 	o.Disconnects = append(o.Disconnects, Disconnect{Peer: peer, Cause: cause})
 }
 
-// IsPending reports whether Take would return anything but the zero value.
-func IsPending[T any](pending *T) bool { return !reflect.ValueOf(pending).Elem().IsZero() }
+// IsPending reports whether *pending has been written since it was the zero value. It reads the bytes, because
+// reflect.Value.IsZero takes 1 µs for a Ready, and every step of the event loop checks five.
+func IsPending[T any](pending *T) bool {
+	data := unsafe.Slice((*byte)(unsafe.Pointer(pending)), unsafe.Sizeof(*pending))
+	return bytes.Count(data, []byte{0}) < len(data)
+}
 
 // Take returns *pending and resets it to the zero value, as every Ready method does.
 func Take[T any](pending *T) T {
