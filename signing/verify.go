@@ -2,13 +2,10 @@ package signing
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"github.com/jinhollow/jinhollow/internal/ed25519vector"
 )
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
@@ -17,7 +14,6 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // Verifier rejects every signature.
 type Verifier struct {
 	getExpandedKey func() *ed25519.ExpandedPublicKey
-	getVectorKey   func() *ed25519vector.Key
 }
 
 // NewVerifier returns the Verifier of key. It refuses a small-order key, for
@@ -31,8 +27,7 @@ func NewVerifier(key PublicKey) (*Verifier, error) {
 	if point.IsSmallOrder() {
 		return nil, fmt.Errorf("public key %s has small order", key)
 	}
-	getVectorKey := sync.OnceValue(func() *ed25519vector.Key { return ed25519vector.NewKey(key) })
-	return &Verifier{getVectorKey: getVectorKey, getExpandedKey: sync.OnceValue(func() *ed25519.ExpandedPublicKey {
+	return &Verifier{getExpandedKey: sync.OnceValue(func() *ed25519.ExpandedPublicKey {
 		expanded, err := ed25519.NewExpandedPublicKey(key[:])
 		if err != nil {
 			panic(fmt.Sprintf("expand validated public key %s: %v", key, err))
@@ -46,7 +41,7 @@ func (v *Verifier) Verify(message Message, signature Signature) bool {
 	return v != nil && ed25519.VerifyExpandedWithOptions(v.getExpandedKey(), message, signature[:], zip215)
 }
 
-// Batch verifies many signatures at a fraction of the cost of single checks, with
+// Batch verifies many signatures at about half the cost of single checks, with
 // identical results. The zero value is empty and ready for use.
 type Batch struct {
 	entries []batchEntry
@@ -71,35 +66,13 @@ func (b *Batch) Add(verifier *Verifier, message Message, signature Signature) {
 func (b *Batch) Verify() (allValid bool, valid []bool) {
 	entries := b.entries
 	b.entries = b.entries[:0]
-	if ed25519vector.IsSupported {
-		valid = verifyInLanes(entries)
-	} else {
-		valid = slices.Repeat([]bool{len(entries) >= minBatchSize && verifyTogether(entries)}, len(entries))
-	}
+	batchValid := len(entries) >= minBatchSize && verifyTogether(entries)
+	allValid, valid = true, make([]bool, len(entries))
 	for index, entry := range entries {
-		valid[index] = valid[index] || entry.verifier.Verify(entry.message, entry.signature)
+		valid[index] = batchValid || entry.verifier.Verify(entry.message, entry.signature)
+		allValid = allValid && valid[index]
 	}
-	return !slices.Contains(valid, false), valid
-}
-
-// verifyInLanes returns true only for valid entries, and for nearly all of those.
-func verifyInLanes(entries []batchEntry) []bool {
-	valid := make([]bool, len(entries))
-	if slices.ContainsFunc(entries, func(entry batchEntry) bool { return entry.verifier == nil }) {
-		return valid
-	}
-	var checks [ed25519vector.LaneCount]ed25519vector.Check
-	// A single check is faster in the library.
-	for start := 0; start < len(entries)-1; start += len(checks) {
-		count := min(len(checks), len(entries)-start)
-		for lane := range count {
-			entry := &entries[start+lane]
-			checks[lane] = ed25519vector.Check{Key: entry.verifier.getVectorKey(), Message: entry.message, Signature: (*[64]byte)(&entry.signature)}
-		}
-		results := ed25519vector.Verify(checks[:count])
-		copy(valid[start:], results[:count])
-	}
-	return valid
+	return allValid, valid
 }
 
 func verifyTogether(entries []batchEntry) bool {

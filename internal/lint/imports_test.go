@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/store", "internal/model", "internal/safetensors"},
 	{"internal/protocol"},
 	{"internal/update", "internal/fingerprint", "internal/codec"},
-	{"certificate", "genesis", "signing", "internal/ed25519vector", "internal/merkle", "internal/parallel", "internal/weighted", "internal/wire", "internal/input", "internal/durable"},
+	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/weighted", "internal/wire", "internal/input", "internal/durable"},
 }
 
 func findLayer(path string) int {
