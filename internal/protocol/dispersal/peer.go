@@ -218,7 +218,7 @@ func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
 			if r.publisher.publication.state == uploadComplete {
 				p.offered |= indexes
 			}
-			chunks = p.offered & (indexes | p.assigned)
+			chunks = r.entries[index].stored & p.offered & (indexes | p.assigned)
 		}
 		p.outbox.Announcements.Add(genesis.Participant(index), chunks)
 	}
