@@ -232,7 +232,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 
 func TestStalledUploadsReleaseTheirSlots(t *testing.T) {
 	server := NewServer(startTestNetwork(t)[0].server.node, Tokens{Vote: testToken})
-	server.stallTimeout = 10 * time.Millisecond
+	server.stallTimeout = 500 * time.Millisecond // It also bounds the write of the response.
 	httpServer := httptest.NewServer(server)
 	defer httpServer.Close()
 	for range maxConcurrentUploads + 1 {
