@@ -24,6 +24,8 @@ type DecisionStatement struct {
 	NextConfigDigest signing.Hash `json:"next_config_digest"`
 	// NextSeed is the seed of the next round. It is zero in, and only in, a statement of protocol version 1.
 	NextSeed signing.Hash `json:"next_seed,omitzero"`
+	// SessionsDigest commits to the Sessions of the next round. It is zero before genesis.RuleSessions.
+	SessionsDigest signing.Hash `json:"sessions_digest,omitzero"`
 	// NextPeriodState is that of the next round. It is present from genesis.RulePeriodExponent on.
 	NextPeriodState Optional[PeriodState] `json:"next_period_state,omitzero"`
 	// Activity is that of this round, after its table. It is empty before genesis.RuleActivity.
@@ -61,7 +63,7 @@ func (s DecisionStatement) appendFields(message signing.Message) signing.Message
 		message = message.Hash(s.NextSeed)
 	}
 	if s.Version() >= 3 {
-		message = s.NextPeriodState.Value.appendFields(message).Bytes([]byte(s.Activity))
+		message = s.NextPeriodState.Value.appendFields(message.Hash(s.SessionsDigest)).Bytes([]byte(s.Activity))
 	}
 	return message
 }
@@ -82,7 +84,7 @@ func (s DecisionStatement) Verify(config *genesis.Config, certificate Certificat
 	if s.ConfigDigest != config.Digest || s.Round < config.FirstRound {
 		return fmt.Errorf("the statement of round %d names config %s, expected config %s, in force from round %d", s.Round, s.ConfigDigest, config.Digest, config.FirstRound)
 	}
-	if expected := getStatementVersion(config.Settings); s.Version() != expected {
+	if expected := getStatementVersion(config.Settings); s.Version() != expected || s.SessionsDigest.IsZero() != (expected < 3) {
 		return fmt.Errorf("the statement of round %d has the fields of format version %d, expected %d", s.Round, s.Version(), expected)
 	}
 	if err := cmp.Or(s.NextPeriodState.Value.validate(), s.Activity.validate(config)); err != nil {
@@ -112,6 +114,7 @@ func ReadDecisionStatement(reader *wire.Reader) DecisionStatement {
 		reader.Fill(statement.NextSeed[:])
 	}
 	if version >= 3 {
+		reader.Fill(statement.SessionsDigest[:])
 		statement.NextPeriodState = NewOptional(readPeriodState(reader))
 		statement.Activity = Activity(reader.Bytes(reader.Count(1)))
 	}
@@ -125,13 +128,23 @@ func ReadDecisionStatement(reader *wire.Reader) DecisionStatement {
 type Decision struct {
 	Statement DecisionStatement
 	Table     Table
+	// Sessions are those of the next round.
+	Sessions Sessions
 	// Amendment is the text of the Change that the round agreed on, or empty.
 	Amendment   string
 	Certificate Certificate
 }
 
-// Verify checks the certificate, the table and the amendment under the Config of the round.
+// Verify checks the certificate, the table, the sessions and the amendment under the Config of the round.
 func (d Decision) Verify(config *genesis.Config) error {
+	if digest := d.Sessions.Digest(config.NetworkID); d.Statement.Version() >= 3 && digest != d.Statement.SessionsDigest {
+		return fmt.Errorf("the sessions have digest %s, but the statement has sessions_digest %s", digest, d.Statement.SessionsDigest)
+	}
+	return d.verifyTable(config)
+}
+
+// verifyTable is Verify for a document, which omits the sessions.
+func (d Decision) verifyTable(config *genesis.Config) error {
 	if len(d.Table) != len(config.Members) {
 		return fmt.Errorf("the table has %d entries, expected %d", len(d.Table), len(config.Members))
 	}
@@ -153,10 +166,19 @@ func (d Decision) Transition() Transition {
 }
 
 // Append appends the encoding of d to data.
-func (d Decision) Append(data []byte) []byte { return d.Table.Append(d.Transition().Append(data)) }
+func (d Decision) Append(data []byte) []byte {
+	if data = d.Table.Append(d.Transition().Append(data)); d.Statement.Version() >= 3 {
+		return d.Sessions.Append(data)
+	}
+	return data
+}
 
 // ReadDecision decodes what Decision.Append wrote.
 func ReadDecision(reader *wire.Reader) Decision {
 	transition := ReadTransition(reader)
-	return Decision{Statement: transition.Statement, Amendment: transition.Amendment, Certificate: transition.Certificate, Table: ReadTable(reader)}
+	decision := Decision{Statement: transition.Statement, Amendment: transition.Amendment, Certificate: transition.Certificate, Table: ReadTable(reader)}
+	if decision.Statement.Version() >= 3 {
+		decision.Sessions = ReadSessions(reader)
+	}
+	return decision
 }

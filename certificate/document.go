@@ -116,7 +116,7 @@ func (d RoundDocument) Verify(genesisConfig *genesis.Config) error {
 	if err != nil {
 		return err
 	}
-	if err := (Decision{Statement: d.DecisionStatement, Table: table, Amendment: d.Amendment, Certificate: d.Certificate}).Verify(config); err != nil {
+	if err := (Decision{Statement: d.DecisionStatement, Table: table, Amendment: d.Amendment, Certificate: d.Certificate}).verifyTable(config); err != nil {
 		return err
 	}
 	if d.ModelHash == nil && d.AggregateRoot == nil && d.FragmentHashes == "" && d.Standings == "" && (d.ModelCertificate == nil || len(d.ModelCertificate.Signatures) == 0) {

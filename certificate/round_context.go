@@ -16,6 +16,8 @@ type RoundContext struct {
 	// Seed draws the round's holders, and is the input of its tickets.
 	Seed signing.Hash
 	Bans Bans
+	// Sessions are those of the previous round's Decision.
+	Sessions Sessions
 	// PeriodState is the NextPeriodState of the previous round's statement, or zero.
 	PeriodState PeriodState
 	// Activity is that with which the round starts.
@@ -28,8 +30,8 @@ func NewFirstRoundContext(genesisConfig *genesis.Config) RoundContext {
 }
 
 // NewDecision returns the round's Decision, without signatures. amendment is empty or the text
-// of a verified Change. ticketOutput is the Output of the decided Ticket, or zero if there is none.
-func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput signing.Hash) Decision {
+// of a verified Change. ticketOutput is the Output of the decided Ticket, or zero if there is none. registrations are the decided ones.
+func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput signing.Hash, registrations ...Registration) Decision {
 	networkID, nextConfig := c.Config.NetworkID, must(amendConfig(c.Config, c.Round, amendment))
 	statement := DecisionStatement{
 		NetworkID:        networkID,
@@ -47,7 +49,12 @@ func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput si
 	if c.Config.Settings.Has(genesis.RulePeriodExponent) {
 		statement.NextPeriodState = NewOptional(c.computeNextPeriodState(table, statement.Activity, nextConfig))
 	}
-	return Decision{Statement: statement, Table: table, Amendment: amendment}
+	var sessions Sessions
+	if c.Config.Settings.Has(genesis.RuleSessions) {
+		sessions = c.computeNextSessions(registrations, nextConfig)
+		statement.SessionsDigest = sessions.Digest(networkID)
+	}
+	return Decision{Statement: statement, Table: table, Sessions: sessions, Amendment: amendment}
 }
 
 // Advance returns the context of the next round. decision is this round's, and verified.
@@ -59,6 +66,7 @@ func (c RoundContext) Advance(decision Decision) RoundContext {
 		PreviousDigest: decision.Statement.Digest(),
 		Seed:           decision.Statement.GetNextSeed(),
 		Bans:           c.computeNextBans(decision.Table, nextConfig),
+		Sessions:       decision.Sessions,
 		PeriodState:    decision.Statement.NextPeriodState.Value,
 		Activity:       decision.Statement.Activity.Advance(c.Config, nextConfig),
 	}

@@ -816,6 +816,7 @@ components:
         next_config_digest: {$ref: "#/components/schemas/Hash"}
         next_seed: {$ref: "#/components/schemas/Hash", description: Absent in a round of protocol version 1.}
         activity: {$ref: "#/components/schemas/Activity", description: After this round's table. Absent if it is empty.}
+        sessions_digest: {$ref: "#/components/schemas/Hash", description: Absent in a round before protocol version 5.}
         next_period_state:
           type: object
           description: Absent before protocol version 5. The next round's period is round_period * 2^exponent.

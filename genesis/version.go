@@ -68,6 +68,8 @@ const (
 	RuleActivity Rule = 5
 	// RuleRecipeChanges adds recipe to an amendment, and raises its size from ShortAmendmentBytes to MaxAmendmentBytes.
 	RuleRecipeChanges Rule = 5
+	// RuleSessions lets events carry registrations, and adds the sessions of the next round to the decision.
+	RuleSessions Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.

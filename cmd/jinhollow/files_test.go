@@ -29,13 +29,13 @@ func TestExportReplacesNoFileOfTheNode(t *testing.T) {
 	t.Chdir(t.TempDir())
 	if err := errors.Join(
 		os.MkdirAll("data/archive", 0o700), os.MkdirAll("data/exports/archive", 0o700), os.Mkdir("archive", 0o700), os.Mkdir("other-disk", 0o700),
-		os.Symlink("../other-disk", "data/models"), os.Symlink("data/archive", "archive-link"), os.Symlink("data/sessions", "sessions-link"),
+		os.Symlink("../other-disk", "data/models"), os.Symlink("data/archive", "archive-link"), os.Symlink("data/addresses", "addresses-link"),
 	); err != nil {
 		t.Fatal(err)
 	}
 	protected := map[string]string{
 		"data/signer.json": "{}", "data/archive/bans": "old", "data/models/checkpoint-0": "old", "archive-link/rounds": "old", "archive-link/../timer": "old",
-		"sessions-link": "old", "node.conf": "key_file = 'lab.key'", "genesis": "name = 'run'" + strings.Repeat("\n", input.MaxTextBytes),
+		"addresses-link": "old", "node.conf": "key_file = 'lab.key'", "genesis": "name = 'run'" + strings.Repeat("\n", input.MaxTextBytes),
 	}
 	replaceable := map[string]string{
 		"data/ledger.csv": "round,participant\n", "data/exports/archive/ledger.json": "[]\n", "data/archive/../model": "old", "archive/ledger.csv": "old", "empty": "",

@@ -20,6 +20,7 @@ type Head struct {
 	Config      *genesis.Config
 	Seed        signing.Hash
 	Bans        certificate.Bans
+	Sessions    certificate.Sessions
 	PeriodState certificate.PeriodState
 	Activity    certificate.Activity
 	// Decision is that of round CertifiedRound+1, or nil.
@@ -45,7 +46,7 @@ func (h *Head) GetDecidedRound() uint64 {
 func (h *Head) GetRoundContext() certificate.RoundContext {
 	return certificate.RoundContext{
 		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans, PeriodState: h.PeriodState,
-		Activity: h.Activity,
+		Activity: h.Activity, Sessions: h.Sessions,
 	}
 }
 
@@ -71,7 +72,7 @@ func newHead(context certificate.RoundContext, modelHash signing.Hash, configs [
 		configs = append(slices.Clip(configs), context.Config)
 	}
 	return &Head{
-		CertifiedRound: context.Round - 1, PreviousDigest: context.PreviousDigest, ModelHash: modelHash,
+		CertifiedRound: context.Round - 1, PreviousDigest: context.PreviousDigest, ModelHash: modelHash, Sessions: context.Sessions,
 		Config: context.Config, Seed: context.Seed, Bans: context.Bans, PeriodState: context.PeriodState, Activity: context.Activity, configs: configs,
 	}
 }

@@ -50,7 +50,7 @@ func loadLastCertifiedHead(fileSystem store.FS, archive *store.Archive, genesisC
 	if head.Config.Digest != statement.NextConfigDigest || head.Bans.Digest(genesisConfig.NetworkID) != statement.BansDigest {
 		return nil, fmt.Errorf("the config or the bans after round %d are %w", round, store.ErrNotFound)
 	}
-	head.CertifiedRound, head.ModelHash = round, model.Statement.ModelHash
+	head.CertifiedRound, head.ModelHash, head.Sessions = round, model.Statement.ModelHash, decision.Sessions
 	head.PreviousDigest, head.Seed, head.PeriodState = statement.Digest(), statement.GetNextSeed(), statement.NextPeriodState.Value
 	head.Activity = statement.Activity.Advance(head.GetConfig(round), head.Config)
 	return head, nil

@@ -11,7 +11,6 @@ var entries = []string{
 	formatFileName,   // The number of migrations that the directory has had.
 	"lock",           // Empty; locked by the running node (package store).
 	"signer.json",    // Whether the directory holds all that the key has signed (package signerfiles).
-	"sessions",       // The newest processes of the other labs' keys (package signerfiles).
 	"wal",            // The events and own headers of the last two rounds (package wal).
 	"archive",        // Certificates, transitions and evidence, never pruned (package chain).
 	"models",         // Checkpoints and aggregates (package modelstore).

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -20,13 +21,21 @@ import (
 
 var (
 	networkID = signing.Hash{1}
-	record    = signer.Record{NetworkID: networkID, Mode: signer.ModeActive, Participant: new(genesis.Participant(2)), AbstainThrough: 7}
+	record    = signer.Record{NetworkID: networkID, Participant: new(genesis.Participant(2)), Sessions: []certificate.Session{0}}
 	// keptFiles are in the directories of all formats.
 	keptFiles = map[string]string{"wal/20": "events", "archive/bans": "bans", "models/pinned-8": "checkpoint"}
 )
 
 func formatRecordWithoutChecksum(version int) string {
 	return fmt.Sprintf(`{"version": %d, "network_id": %q, "mode": "active", "participant": 2, "abstain_through": 7}`, version, networkID)
+}
+
+// formatVersion2Record returns a record of release 0.4.0 with the given JSON members.
+func formatVersion2Record(members string) string {
+	format := func(checksum signing.Hash) string {
+		return fmt.Sprintf(`{"version": 2, "network_id": %q, "participant": 2, %s, "checksum": %q}`, networkID, members, checksum)
+	}
+	return format(signing.Sum([]byte(format(signing.Hash{}))))
 }
 
 // addKeptFiles returns files with keptFiles.
@@ -83,7 +92,7 @@ func TestMigrationSurvivesAPowerLossOrAnErrorAtEveryWrite(t *testing.T) {
 	for release, files := range map[string]map[string]string{
 		"0.2.0": {"signer.json": formatRecordWithoutChecksum(1), "audit/digests.log": ""},
 		"0.3.0": {"signer.json": formatRecordWithoutChecksum(2), "audit/digests.log": "", "audit/averaged.log": ""},
-		"0.4.0": {"signer.json": string(record.Encode()), "audit/digests.log": "", "audit/state": "samples"},
+		"0.4.0": {"signer.json": formatVersion2Record(`"mode": "active", "abstain_through": 7`), "sessions": "", "audit/digests.log": "", "audit/state": "samples"},
 	} {
 		t.Run(release, func(t *testing.T) {
 			original, random := createDirectory(t, addKeptFiles(files)), rand.New(rand.NewPCG(1, 1))
@@ -125,7 +134,7 @@ func TestRefusedDirectoryIsUnchanged(t *testing.T) {
 	for expected, files := range map[string]map[string]string{
 		"has a later format: its FORMAT file says 99": {formatFileName: string(encodeFormat(99))},
 		"belongs to network 02":                       {"signer.json": strings.Replace(formatRecordWithoutChecksum(1), `"01`, `"02`, 1)},
-		"belongs to network 03":                       {"signer.json": string(signer.Record{NetworkID: signing.Hash{3}, Mode: signer.ModeStopped}.Encode()), "audit/digests.log": ""},
+		"belongs to network 03":                       {"signer.json": string(signer.NewFirstRecord(signing.Hash{3}).Encode()), "audit/digests.log": ""},
 	} {
 		fileSystem := createDirectory(t, addKeptFiles(files))
 		if err := Migrate(fileSystem, networkID); !strings.Contains(fmt.Sprint(err), expected) {
@@ -137,12 +146,32 @@ func TestRefusedDirectoryIsUnchanged(t *testing.T) {
 
 func TestDamagedSignerRecordGetsNoChecksum(t *testing.T) {
 	files := listPresentFiles()
-	files["signer.json"] = strings.Replace(files["signer.json"], `"abstain_through": 7`, `"abstain_through": 6`, 1)
+	files["signer.json"] = strings.Replace(formatVersion2Record(`"mode": "active", "abstain_through": 27`), ": 27", ": 17", 1)
 	fileSystem := createDirectory(t, files)
 	if err := errors.Join(fileSystem.RemoveAll(formatFileName), Migrate(fileSystem, networkID)); err != nil {
 		t.Fatal(err)
 	}
 	requireFiles(t, fileSystem, files)
+}
+
+func TestEarlierRecordKeepsItsRestrictionsInTheOpenRound(t *testing.T) {
+	for members, expected := range map[string][2]int{
+		`"mode": "first_start"`:                      {1, 1},
+		`"mode": "stopped", "uncertain_through": 19`: {1, 1},
+		`"mode": "stopped", "uncertain_through": 20`: {1, 0},
+		`"mode": "active", "abstain_through": 19`:    {1, 0},
+		`"mode": "stopped", "abstain_through": 20`:   {0, 0},
+		`"mode": "recovering"`:                       {0, 0},
+	} {
+		fileSystem := createDirectory(t, addKeptFiles(map[string]string{"signer.json": formatVersion2Record(members)}))
+		if err := Migrate(fileSystem, networkID); err != nil {
+			t.Fatal(err)
+		}
+		actual, err := signer.DecodeRecord([]byte(readFiles(fileSystem, ".")["signer.json"]), networkID)
+		if err != nil || [2]int{len(actual.Sessions), len(actual.StoppedSessions)} != expected {
+			t.Errorf("%s gives %+v and error %v, expected %v sessions and stopped sessions", members, actual, err, expected)
+		}
+	}
 }
 
 func FuzzMigrate(f *testing.F) {

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
-// requireTwoLostRounds starts a full node with an empty disk at startOffset into a round.
-func requireTwoLostRounds(t *testing.T, startOffset time.Duration) {
+// requireLostRounds starts a full node with an empty disk at startOffset into a round.
+func requireLostRounds(t *testing.T, startOffset time.Duration, maxCount uint64) {
 	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: recoveryPeriod, Link: link.Profile{RoundTrip: 200 * time.Millisecond}}
 	nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
 		for _, lab := range w.Labs {
@@ -30,7 +29,7 @@ func requireTwoLostRounds(t *testing.T, startOffset time.Duration) {
 			t.Fatalf("the node starts in round %d, expected %d", round, firstRound)
 		}
 		lab.Start()
-		round := firstRound + signer.AbstentionRounds
+		round := firstRound + maxCount
 		w.WaitForRound(round)
 		if kind := nodetest.Must(reference.GetRound(round)).Decision.Table[lab.Index].Kind; kind != certificate.Accept {
 			t.Errorf("the lab started in round %d and is still %v in round %d", firstRound, kind, round)
@@ -38,12 +37,12 @@ func requireTwoLostRounds(t *testing.T, startOffset time.Duration) {
 	})
 }
 
-func TestLostDiskCostsTwoRoundsIfTheNodeRegistersInItsFirstRound(t *testing.T) {
+func TestLostDiskCostsOneRoundIfTheNodeRegistersBeforeTheDeadline(t *testing.T) {
 	t.Parallel()
-	requireTwoLostRounds(t, recoveryPeriod/2)
+	requireLostRounds(t, recoveryPeriod/2, 1)
 }
 
 func TestLostDiskCostsTwoRoundsIfARoundEndsDuringTheCatchUp(t *testing.T) {
 	t.Parallel()
-	requireTwoLostRounds(t, recoveryPeriod-100*time.Millisecond)
+	requireLostRounds(t, recoveryPeriod-100*time.Millisecond, 2)
 }

@@ -229,8 +229,8 @@ func TestCopyThatCannotListenBeginsNoSession(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if state.Record != nil && len(state.Record.Attempts) > 0 {
-			t.Errorf("the copy has begun the sessions %v", state.Record.Attempts)
+		if state.Record != nil && state.Record.Generation > 0 {
+			t.Errorf("the copy has begun the sessions %v", state.Record.Sessions)
 		}
 		lab.Thaw()
 		w.WaitForAccept(lab)

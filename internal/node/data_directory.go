@@ -47,7 +47,7 @@ func InitDataDirectory(fileSystem store.FS, config *genesis.Config, initialModel
 			return fmt.Errorf("initial model: %w", err)
 		}
 	}
-	return signerfiles.WriteRecord(fileSystem, signer.Record{NetworkID: config.NetworkID, Mode: signer.ModeFirstStart})
+	return signerfiles.WriteRecord(fileSystem, signer.NewFirstRecord(config.NetworkID))
 }
 
 func importInitialModel(fileSystem store.FS, config *genesis.Config, reader io.Reader) error {

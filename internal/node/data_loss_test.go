@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
@@ -114,7 +115,7 @@ func TestNodeStopsIfItsDataDirectoryIsEmptied(t *testing.T) {
 }
 
 func TestEveryBitFlipInTheSignerRecordCountsAsALostRecord(t *testing.T) {
-	original := signer.Record{Mode: signer.ModeStopped, AbstainThrough: 7, Participant: new(genesis.Participant(2))}
+	original := signer.Record{Sessions: []certificate.Session{0, 7}, StoppedSessions: []certificate.Session{7}, Participant: new(genesis.Participant(2))}
 	encoded := original.Encode()
 	for bit := range 8 * len(encoded) {
 		damaged, fileSystem := []byte(string(encoded)), memoryfs.New()

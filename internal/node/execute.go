@@ -37,9 +37,6 @@ func (l *loop) execute(ready *replica.Ready) {
 		chunks.Execute(&ready.PayloadJobs)
 	}
 	n.models.Execute(&ready.ModelJobs)
-	if ready.Registry != nil {
-		n.saveRegistry(ready.Registry)
-	}
 	for _, headers := range ready.FinishedHeaders {
 		n.goroutines.Go(func() {
 			if err := writeHeaderFile(n.options.FS, headerDirectory, headers); err != nil {

@@ -57,10 +57,10 @@ func FuzzPeerInput(f *testing.F) {
 	f.Add(nodepb.Encode(&nodepb.Message{Changes: [][]byte{change.Append(nil)}, AddressRecords: [][]byte{record.Sign(config.NetworkID, key).Append(nil)}}))
 	evidence := &nodepb.EvidenceRequest{Participants: []uint32{1, 1 << 31}}
 	f.Add(nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Evidence{Evidence: evidence}}))
-	nonce, session := make([]byte, 32), make([]byte, 80)
-	f.Add(nodepb.Encode(&nodepb.SignerMessage{ChallengeNonce: nonce, Proof: &nodepb.KeyProof{}, RecipientSessions: [][]byte{session}}))
+	nonce, session := make([]byte, 32), make([]byte, certificate.RegistrationSize)
+	f.Add(nodepb.Encode(&nodepb.SignerMessage{ChallengeNonce: nonce, Proof: &nodepb.KeyProof{}, Registration: session}))
 	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: nonce}}))
-	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: session}}))
+	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: session}}))
 	resetBudgets := func() {
 		running.budgets.Lock()
 		defer running.budgets.Unlock()
@@ -85,10 +85,10 @@ func FuzzPeerInput(f *testing.F) {
 
 func FuzzStoredFiles(f *testing.F) {
 	f.Add([]byte(minimalConfigFile))
-	f.Add([]byte(`{"version": 1, "mode": "active", "participant": 2}`))
+	f.Add([]byte(`{"version": 3, "sessions": [0], "participant": 2}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if record, err := signer.DecodeRecord(data, signing.Hash{}); err == nil && record.Mode == "" {
-			t.Fatal("a record without a mode is accepted")
+		if record, err := signer.DecodeRecord(data, signing.Hash{}); err == nil && record.Version == 0 {
+			t.Fatal("a record without a version is accepted")
 		}
 		if config, err := parseConfigFile(data, "."); err == nil && config.KeyFile == "" {
 			t.Fatal("a configuration without key_file is accepted")

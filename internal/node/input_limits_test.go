@@ -147,14 +147,16 @@ func (s *inputSweep) listPayloadControlLimits() []fieldLimit {
 	}
 }
 
-// signSession returns a session of the key of lab.
-func signSession(config *genesis.Config, lab *nodetest.Lab, generation, nonce uint64) []byte {
-	signature := lab.Key.Sign(signing.NewMessage("session", config.NetworkID).Uint64(generation).Uint64(nonce))
-	return append(signing.Message{}.Uint64(generation).Uint64(nonce), signature[:]...)
+// signRegistration returns a registration of the key of lab.
+func signRegistration(config *genesis.Config, lab *nodetest.Lab, round uint64, generation uint32, session uint64) []byte {
+	registration := certificate.Registration{
+		Participant: genesis.Participant(lab.Index), Round: round, Generation: generation, Session: certificate.Session(session),
+	}
+	return registration.Sign(config.NetworkID, lab.Key).Append(nil)
 }
 
 func encodeSessionRequest(session []byte) []byte {
-	return nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: session}})
+	return nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: session}})
 }
 
 func encodeKeyCheckRequest(nonce []byte) []byte {
@@ -169,7 +171,7 @@ func (s *inputSweep) getInitialCheckpoint() aggregation.Blob {
 
 func (s *inputSweep) listLimits(kind inputType) []fieldLimit {
 	resize := func(data []byte, length int) []byte { return append(slices.Clone(data), 0)[:length] }
-	session := signSession(s.Config, s.faulty, 9, 0)
+	session := signRegistration(s.Config, s.faulty, s.round, 9, 0)
 	switch kind.channel {
 	case machine.ChannelGossip:
 		return s.listGossipLimits()
@@ -183,7 +185,7 @@ func (s *inputSweep) listLimits(kind inputType) []fieldLimit {
 			{"header count", 256, s.encodeHeaderSubmission},
 		}
 	case machine.ChannelSigner:
-		encode := func(session []byte) []byte { return nodepb.Encode(&nodepb.SignerMessage{SenderSession: session}) }
+		encode := func(session []byte) []byte { return nodepb.Encode(&nodepb.SignerMessage{Registration: session}) }
 		var limits []fieldLimit
 		if kind.isCall {
 			encode = encodeSessionRequest

@@ -90,10 +90,12 @@ func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel 
 		n.chargeCall(peer, resource.InvalidInputCost)
 		return nil, err
 	}
-	if n.chargeCall(peer, input.Cost); channel == machine.ChannelSigner {
-		return n.serveSignerCall(ctx, input)
+	n.chargeCall(peer, input.Cost)
+	reply, err := callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
+	if err != nil || channel != machine.ChannelSigner {
+		return reply, err
 	}
-	return callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
+	return callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return reply, l.replica.SyncRegistrations(n.now()) })
 }
 
 func (n *Node) receiveReply(call machine.Call, response []byte, err error) {

@@ -11,17 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
@@ -109,13 +109,12 @@ func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
 func TestConflictingSessionsCostBoundedWorkAndStopNoOtherKey(t *testing.T) {
 	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, Timeout: time.Hour}
 	nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
-		const registryName = "sessions"
 		s, receiver := startInputSweep(w, w.Labs[3]), w.Labs[0]
 		var saveCount atomic.Int64
 		receiver.Stop()
 		receiver.Start(func(options *node.Options) {
 			options.FS = disk.Inject(options.FS, func(operation, name string) error {
-				if operation == "rename" && strings.Contains(name, registryName) {
+				if operation == "sync" && strings.HasPrefix(name, "wal/") {
 					saveCount.Add(1)
 				}
 				return nil
@@ -124,37 +123,40 @@ func TestConflictingSessionsCostBoundedWorkAndStopNoOtherKey(t *testing.T) {
 		s.runRound()
 		s.reconnect()
 		defer func() { s.host.Close() }()
-		readRegistry := func() []byte { return nodetest.Must(store.ReadWholeFile(receiver.Disk, registryName)) }
-		liveBytes, goroutineCount, initialBytes, index := measureLiveBytes(), runtime.NumGoroutine(), len(readRegistry()), uint64(0)
-		sign := func(generation, nonce uint64) []byte { return signSession(w.Config, s.faulty, generation, nonce) }
-		encodeOwn := func(session []byte) []byte { return nodepb.Encode(&nodepb.SignerMessage{SenderSession: session}) }
-		encodeShown := func(sessions ...[]byte) []byte {
-			return nodepb.Encode(&nodepb.SignerMessage{RecipientSessions: sessions})
+		readWAL := func() []byte { return nodetest.Must(store.ReadWholeFile(receiver.Disk, wal.FormatName(s.round))) }
+		liveBytes, goroutineCount, index := measureLiveBytes(), runtime.NumGoroutine(), uint64(0)
+		sign := func(generation uint32, session uint64) []byte {
+			return signRegistration(w.Config, s.faulty, s.round, generation, session)
+		}
+		encode := func(registration []byte) []byte {
+			return nodepb.Encode(&nodepb.SignerMessage{Registration: registration})
 		}
 		for _, test := range []struct {
 			name       string
 			isCall     bool
 			buildInput func() []byte
 		}{
-			{"rising generations", false, func() []byte { return encodeOwn(sign(index, 0)) }},
-			{"rising generations", true, func() []byte { return encodeSessionRequest(sign(index, 0)) }},
-			{"versions of the last generation", false, func() []byte { return encodeOwn(sign(math.MaxUint64, index)) }},
-			{"versions of the last generation", true, func() []byte { return encodeSessionRequest(sign(math.MaxUint64, index)) }},
-			{"own sessions shown as the receiver's", false, func() []byte { return encodeShown(sign(index, 0), sign(index, 1), sign(math.MaxUint64, 0)) }},
-			{"replayed sessions of the receiver", false, func() []byte { return encodeShown(signSession(w.Config, receiver, 1, index)) }},
+			{"rising generations", false, func() []byte { return encode(sign(uint32(index), 0)) }},
+			{"rising generations", true, func() []byte { return encodeSessionRequest(sign(uint32(index), 0)) }},
+			{"versions of the last generation", false, func() []byte { return encode(sign(math.MaxUint32, index)) }},
+			{"versions of the last generation", true, func() []byte { return encodeSessionRequest(sign(math.MaxUint32, index)) }},
+			{"own registrations shown as the receiver's", false, func() []byte {
+				return encode(certificate.Registration{Round: s.round, Session: certificate.Session(index)}.Sign(w.Config.NetworkID, s.faulty.Key).Append(nil))
+			}},
+			{"replayed registrations of the receiver", false, func() []byte { return encode(signRegistration(w.Config, receiver, 1, 1, index)) }},
 			{"key checks", true, func() []byte { return encodeKeyCheckRequest(bytes.Repeat(encodeRound(index), 4)) }},
 		} {
 			saveCount.Store(0)
-			start, before := time.Now(), countAllocatedBytes()
+			initialBytes, before := len(readWAL()), countAllocatedBytes()
 			s.floodWithReconnects(inputType{channel: machine.ChannelSigner, isCall: test.isCall}, 16, func() []byte {
 				index++
 				return test.buildInput()
 			})
-			allocation, addedBytes := countAllocatedBytes()-before, len(readRegistry())-initialBytes
-			// The registry keeps two entries per key, and had one of the faulty key.
-			maxAddedBytes, maxSaveCount := len(signing.PublicKey{})+len(sign(0, 0)), 2+int64(time.Since(start)/timing.Defaults.ScanInterval)
+			allocation, addedBytes := countAllocatedBytes()-before, len(readWAL())-initialBytes
+			// A lab can cause 8 records in a round. The rest is for the events of that time.
+			const maxAddedBytes, maxSaveCount = 4 << 10, 8 + 4
 			if allocation > maxInputAllocation || addedBytes > maxAddedBytes || saveCount.Load() > maxSaveCount {
-				t.Errorf("%s, isCall %v: %d allocated bytes, %d more in the registry, and %d saves", test.name, test.isCall, allocation, addedBytes, saveCount.Load())
+				t.Errorf("%s, isCall %v: %d allocated bytes, %d more in the WAL, and %d saves", test.name, test.isCall, allocation, addedBytes, saveCount.Load())
 			}
 			if reason := receiver.GetStatus().NotSigningReason; reason != "" {
 				t.Fatalf("%s: the receiver does not sign: %s", test.name, reason)

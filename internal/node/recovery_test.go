@@ -107,9 +107,9 @@ func TestLostDiskAbstainsAndReturns(t *testing.T) {
 				mode := test.prepare(w, lab, old)
 				lab.Start(func(options *node.Options) { options.Recovery = mode })
 				w.WaitForNotSigningReason(lab, "abstaining through round")
-				for round := certifiedRound + 1; round <= certifiedRound+signer.AbstentionRounds; round++ {
-					if hasSigned(w, lab, round) {
-						t.Errorf("the lab signed in round %d after returning in round %d", round, certifiedRound+1)
+				for round, expected := range map[uint64]bool{certifiedRound + 1: false, certifiedRound + 2: true} {
+					if actual := hasSigned(w, lab, round); actual != expected {
+						t.Errorf("hasSigned is %t in round %d after a return in round %d", actual, round, certifiedRound+1)
 					}
 				}
 				w.WaitForAccept(lab)
@@ -170,7 +170,7 @@ func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
 			lab.Start()
 		}
 		for _, lab := range lost {
-			w.WaitForNotSigningReason(lab, "abstaining through round 3")
+			w.WaitForNotSigningReason(lab, "abstaining through round 2")
 		}
 		w.Labs[0].MustPublish(2)
 		w.Labs[1].MustPublish(2)

@@ -64,8 +64,7 @@ func startReplySweep(w *nodetest.Network, faulty *nodetest.Lab) *replySweep {
 // fetchCorrectReply forwards request to lab 0, once. A signer's request is valid only from its own key.
 func (s *replySweep) fetchCorrectReply(ctx context.Context, channel machine.Channel, request []byte) ([]byte, error) {
 	if channel == machine.ChannelSigner {
-		progress := &nodepb.Progress{DecidedRound: sweepRound, CertifiedRound: sweepRound, OpenRound: sweepRound + 1}
-		return nodepb.Encode(&nodepb.SignerReply{KeyCheck: new(nodepb.KeyCheckReply), Registration: &nodepb.RegistrationReply{Progress: progress}}), nil
+		return nodepb.Encode(&nodepb.SignerReply{KeyCheck: new(nodepb.KeyCheckReply), Registration: &nodepb.RegistrationReply{IsVoting: true}}), nil
 	}
 	s.mutex.Lock()
 	reply, isCached := s.correctReplies[string(request)]
@@ -144,7 +143,7 @@ func TestNoReplyMisleadsItsCallerOrCostsUnboundedWork(t *testing.T) {
 		}, callKind{machine.ChannelExplain, encodeExplainRequest(1)[0]})
 		caller.Start()
 
-		abstention := fmt.Sprintf("abstaining through round %d:", sweepRound+signer.AbstentionRounds)
+		abstention := fmt.Sprintf("abstaining through round %d:", sweepRound+1)
 		certificateRequest := nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Certificates{}})
 		s.repeatUntilSwept(func() {
 			caller, nextCaller = nextCaller, caller

@@ -97,7 +97,7 @@ func TestInitializedDisksInAMinoritySignNothing(t *testing.T) {
 				}
 				heal()
 				for _, lab := range minority {
-					w.WaitForNotSigningReason(lab, "abstaining through round 3")
+					w.WaitForNotSigningReason(lab, "abstaining through round 2")
 				}
 			})
 		})

@@ -16,7 +16,7 @@ var _ catchup.BatchStore = sharedStore{}
 
 func convertHead(head *chain.Head) catchup.Head {
 	return catchup.Head{
-		CertifiedRound: head.CertifiedRound, PreviousDigest: head.PreviousDigest, ModelHash: head.ModelHash,
+		CertifiedRound: head.CertifiedRound, PreviousDigest: head.PreviousDigest, ModelHash: head.ModelHash, Sessions: head.Sessions,
 		Config: head.Config, Seed: head.Seed, Bans: head.Bans, PeriodState: head.PeriodState, Activity: head.Activity,
 		Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
 	}

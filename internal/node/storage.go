@@ -43,8 +43,6 @@ type storage struct {
 	hasRestoredRecords bool
 	nextRestoreTime    time.Duration
 	walOpener          wal.Opener
-	// sessionWatchers holds the channels of watchSessions.
-	sessionWatchers map[genesis.Participant]chan struct{}
 	// unsavedConflict is the proof that saveConflict has yet to store, or nil.
 	unsavedConflict *catchup.Conflict
 }

@@ -1,6 +1,6 @@
 # A node that restarts during the aggregation after a crash skips the next round too
 
-Status: open
+Status: specified as a limit in [the guarantees](../../docs/guarantees.md#when-an-honest-lab-can-sign-twice)
 
 **Found by** a model-run tester of recovery, in the simulator. It was not run on real processes.
 
@@ -8,8 +8,7 @@ Status: open
 if one of 7 full nodes was down, or if the crash was a power loss. Full and light nodes that crashed at the first decision and restarted 0.1 s later skipped round 3 under the same conditions.
 A clean stop cost no round.
 
-**Cause.** After a crash a node [signs no header through round D+1](../../docs/protocol.md#start), where D is the last decided round. During the aggregation, D is the round in progress.
-The node cannot exclude that its earlier process held that round's model and signed in the next.
+**Cause.** The decision of the round in progress names the [session](../../docs/protocol.md#start) of the crashed process, which may have held that round's model and signed in the next.
 
 **Partial fix.** A registration reply states that its sender has not signed the open round's model. If a quorum of other nodes says so, and the process holds its predecessor's directory lock,
 that predecessor ended before the model existed. The node then skips only the round in progress.
@@ -18,5 +17,4 @@ that predecessor ended before the model existed. The node then skips only the ro
 The model may be certified a moment later, and that node then signs in the next round before it learns of the session. A rule that lets the first sign lets the copy sign a second header.
 Likewise, once the model may exist and a full node is down, that node may hold a header that the directory lacks.
 
-**Tests.** `TestRestartDuringAggregationSkipsOnlyTheRoundInProgress` fails without the fix with one full node down, and is expected to fail after a power loss.
-`TestCrashBeforeTheModelSkipsNoFurtherRoundOnlyIfTheProcessHasEnded` and `TestCrashAfterTheDecisionSkipsTheNextRound` cover the rule's limits.
+**Tests.** `TestRestartDuringAggregationSkipsOnlyTheRoundInProgress`, `TestRestartDuringAggregationAfterAPowerLossSkipsTheNextRound`, `TestCrashBeforeTheModelSkipsNoFurtherRoundOnlyIfTheProcessHasEnded`.

@@ -285,8 +285,8 @@ class Record:
         return any(start <= time <= self.finalized[node].get_time(n) for start, n in self.list_disk_losses(node))
 
     def may_abstain(self, node: int, number: int) -> bool:
-        """A lost disk costs up to 2 further rounds, and a third that ends before the node has registered."""
-        return any(-1 <= number - loss_round <= 3 for _, loss_round in self.list_disk_losses(node))
+        """A lost disk costs the open round, and 2 more that close before the node has restarted and registered."""
+        return any(-1 <= number - loss_round <= 2 for _, loss_round in self.list_disk_losses(node))
 
     def describe_context(self, node: int, start: float, end: float) -> str:
         states = " ".join(f"{i.state}[{i.start:.2f},{i.end:.2f}]" for i in self.list_intervals(node, start, end))

@@ -21,7 +21,15 @@ MAX_PAID_HARM = 127
 MAX_FREE_HARM = 64
 """A greater harm caps the reputation."""
 REPAIR_SECONDS = 5
-_STATEMENT_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest", "next_seed")
+_STATEMENT_HASHES = (
+    "previous_digest",
+    "table_root",
+    "bans_digest",
+    "config_digest",
+    "next_config_digest",
+    "next_seed",
+    "sessions_digest",
+)
 _MODEL_KEYS = ("model_hash", "fragment_hashes", "aggregate_root", "standings")
 
 

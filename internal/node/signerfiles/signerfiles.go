@@ -1,4 +1,4 @@
-// Package signerfiles stores the signer's record and registry. The node and the simulator both use it.
+// Package signerfiles stores the signer's record. The node and the simulator both use it.
 package signerfiles
 
 import (
@@ -14,11 +14,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// The names of the files.
-const (
-	RecordName   = "signer.json"
-	registryName = "sessions"
-)
+// RecordName is the name of the file.
+const RecordName = "signer.json"
 
 // WriteRecord durably replaces the record.
 func WriteRecord(fileSystem store.FS, record signer.Record) error {
@@ -28,17 +25,9 @@ func WriteRecord(fileSystem store.FS, record signer.Record) error {
 	return nil
 }
 
-// WriteRegistry durably replaces the registry. Calls must not overlap.
-func WriteRegistry(fileSystem store.FS, registry []byte) error {
-	return store.WriteFileAtomic(fileSystem, registryName, registry)
-}
-
 // ReadState returns what earlier processes have left for the signer. A malformed record counts as a missing one.
 func ReadState(fileSystem store.FS, networkID signing.Hash, logger *slog.Logger) (state replica.SignerState, err error) {
 	if state.Record, err = readRecord(fileSystem, networkID, logger); err != nil {
-		return state, err
-	}
-	if state.Registry, err = store.ReadWholeFile(fileSystem, registryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state, err
 	}
 	walRounds, err := wal.ListRounds(fileSystem)

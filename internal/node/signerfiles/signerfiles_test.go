@@ -12,14 +12,12 @@ import (
 )
 
 func TestUnreadableFileDoesNotCountAsMissing(t *testing.T) {
-	for _, unreadableName := range []string{RecordName, registryName} {
-		fileSystem := memoryfs.New()
-		if err := store.WriteFileAtomic(fileSystem, unreadableName, []byte("contents")); err != nil {
-			t.Fatal(err)
-		}
-		failing := disk.FailReads(fileSystem, func(name string, _, _ int64) bool { return name == unreadableName })
-		if _, err := ReadState(failing, signing.Hash{}, slog.New(slog.DiscardHandler)); !errors.Is(err, store.ErrUnreadable) {
-			t.Errorf("%s: the error is %v, expected ErrUnreadable", unreadableName, err)
-		}
+	fileSystem := memoryfs.New()
+	if err := store.WriteFileAtomic(fileSystem, RecordName, []byte("contents")); err != nil {
+		t.Fatal(err)
+	}
+	failing := disk.FailReads(fileSystem, func(name string, _, _ int64) bool { return name == RecordName })
+	if _, err := ReadState(failing, signing.Hash{}, slog.New(slog.DiscardHandler)); !errors.Is(err, store.ErrUnreadable) {
+		t.Errorf("the error is %v, expected ErrUnreadable", err)
 	}
 }

@@ -46,6 +46,7 @@ type Head struct {
 	Config      *genesis.Config
 	Seed        signing.Hash
 	Bans        certificate.Bans
+	Sessions    certificate.Sessions
 	PeriodState certificate.PeriodState
 	Activity    certificate.Activity
 	Decision    *certificate.Decision
@@ -57,7 +58,7 @@ type Head struct {
 func (h Head) GetRoundContext() certificate.RoundContext {
 	return certificate.RoundContext{
 		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans, PeriodState: h.PeriodState,
-		Activity: h.Activity,
+		Activity: h.Activity, Sessions: h.Sessions,
 	}
 }
 

@@ -30,6 +30,9 @@ type outbox struct {
 	copyAt []time.Duration
 
 	ticket *ownTicket
+	// registered holds the keys of registrations, if events may carry those.
+	registrations map[genesis.Participant]*labRegistrations
+	registered    lattice.Bits
 
 	lastEvent machine.Deadline
 	// layerStart is when the node first saw a quorum of the layer of its newest witness.
@@ -42,6 +45,7 @@ func newOutbox(state *roundState, schedule *schedule) *outbox {
 	return &outbox{
 		roundState: state, schedule: schedule,
 		submitted: state.graph.Space.NewBits(), copyAt: make([]time.Duration, state.graph.Space.GetChangeSlot()+1),
+		registrations: map[genesis.Participant]*labRegistrations{}, registered: state.graph.Space.NewBits(),
 	}
 }
 
@@ -238,15 +242,18 @@ func (o *outbox) isCopyDueAt(slot lattice.Slot) bool {
 }
 
 func (o *outbox) isCopyDue() bool {
-	unseen := o.getUnseen()
+	unseen, isDue := o.getUnseen(), false
 	for slot := range unseen.All() {
-		if o.isCopyDueAt(slot) {
-			isWithinRateLimit := unseen.Has(lattice.Slot(o.options.Self)) || o.checkOrArmTimer(o.now+o.buffer.GetOwnEventDelay(o.now, o.self))
-			// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
-			return isWithinRateLimit && o.isPaced(o.lastEvent, o.countRemainingEvents()-dag.MaxEndorsingEvents, dag.GetMaxOrdinaryEvents(o.config), o.timing.Period)
+		if isDue = o.isCopyDueAt(slot); isDue {
+			break
 		}
 	}
-	return false
+	if !isDue && o.listDueRegistrations(false) == nil {
+		return false
+	}
+	isWithinRateLimit := unseen.Has(lattice.Slot(o.options.Self)) || o.checkOrArmTimer(o.now+o.buffer.GetOwnEventDelay(o.now, o.self))
+	// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
+	return isWithinRateLimit && o.isPaced(o.lastEvent, o.countRemainingEvents()-dag.MaxEndorsingEvents, dag.GetMaxOrdinaryEvents(o.config), o.timing.Period)
 }
 
 // fillBody adds the known items that the event would not see, and the unsent verdicts.
@@ -271,6 +278,7 @@ func (r *Round) fillBody(kind eventKind, draft *dag.Draft) {
 		}
 	}
 	r.outbox.fillTicket(draft)
+	r.outbox.fillRegistrations(draft)
 	if kind == kindWitness || kind == kindVerdicts {
 		r.verdicts.fillVerdicts(draft)
 	}

@@ -17,6 +17,7 @@ const (
 	recordCut                        // the node stopped endorsing
 	recordUnknownOwnEvent            // the disk is stale
 	recordDecision                   // a certified certificate.Decision
+	recordRegistration               // a certificate.Registration from outside the DAG
 )
 
 func (r *roundState) appendRecord(record []byte) {
@@ -67,6 +68,12 @@ func (r *Round) restoreRecord(record []byte) error {
 			return err
 		}
 		return r.AddChange(r.now, change)
+	case recordRegistration:
+		registration, err := certificate.Decode(value, certificate.ReadRegistration)
+		if err != nil {
+			return err
+		}
+		return r.AddRegistration(r.now, registration)
 	case recordDeadline:
 		r.schedule.markDeadline()
 	case recordCut:

@@ -333,6 +333,9 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 			r.ready.ExpectedTable = new(r.evaluator.BuildTable(r.evaluator.Vote(event)))
 		}
 	}
+	for _, registration := range body.Registrations {
+		r.outbox.addRegistration(registration)
+	}
 	if body.DecisionSignature != nil {
 		r.certification.addSignature(event.Creator, *body.DecisionSignature)
 	}

@@ -74,7 +74,7 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 	if selfParent != nil {
 		g.view.Join(selfParent.View)
 	}
-	if err := g.checkNovelty(c); err != nil {
+	if err := g.checkNovelty(c, selfParent); err != nil {
 		return nil, absent, err
 	}
 	for _, parent := range g.parents {
@@ -169,9 +169,15 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 	return dependencies{events: g.absentEvents}, nil
 }
 
-// checkNovelty requires every header, evidence, change and ticket in the body to raise
+// checkNovelty requires every item but the verdicts in the body to raise
 // g.view, which is the self-parent's. This bounds what one chain can carry.
-func (g *Graph) checkNovelty(c *candidate) error {
+func (g *Graph) checkNovelty(c *candidate, selfParent *Event) error {
+	isDeadlineOrCut := c.flags&flagDeadline != 0 && selfParent.GetDeadlineEvent() == nil || c.flags&flagWitness != 0 && selfParent.GetLayerCount() == 0
+	for _, registration := range c.Registrations {
+		if !g.MayCarry(&g.view.Vector, registration, isDeadlineOrCut) {
+			return fmt.Errorf("the registration of participant %d may not follow that of the self-parent", registration.Participant)
+		}
+	}
 	for _, header := range c.Headers {
 		value := g.view.Get(lattice.Slot(header.Participant))
 		if value.Level == lattice.Equivocation || value == (lattice.Value{Level: lattice.Accept, Variant: g.findVariant(header)}) {
@@ -352,6 +358,9 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 	}
 	if c.Ticket != nil {
 		g.view.JoinValue(g.Space.GetSeedSlot(), g.registerTicket(c.Ticket.Output()))
+	}
+	for _, registration := range c.Registrations {
+		g.view.JoinValue(g.Space.GetSessionSlot(registration.Participant), g.registerSession(registration))
 	}
 	event.View = g.view.Freeze()
 	if !event.FirstBranch && !g.IsForker(c.Creator) {

@@ -21,14 +21,15 @@ type Body struct {
 	Refusals  []Refusal
 	Change    *certificate.Change
 	// Ticket is the creator's own.
-	Ticket *certificate.Ticket
+	Ticket        *certificate.Ticket
+	Registrations []certificate.Registration
 	// DecisionSignature is opaque to the DAG: a node checks it against its own decision statement.
 	DecisionSignature *signing.Signature
 }
 
 // IsEmpty reports whether the body has no item.
 func (b *Body) IsEmpty() bool {
-	itemCount := len(b.Headers) + len(b.Evidence) + len(b.Endorsements) + len(b.Refusals)
+	itemCount := len(b.Headers) + len(b.Evidence) + len(b.Endorsements) + len(b.Refusals) + len(b.Registrations)
 	return itemCount == 0 && b.Approvals == nil && b.Change == nil && b.Ticket == nil && b.DecisionSignature == nil
 }
 
@@ -46,14 +47,15 @@ type Refusal struct {
 
 // Each body item is one of these tags followed by its encoding.
 const (
-	tagHeader      = 1 + iota // certificate.Header
-	tagEvidence               // certificate.Evidence
-	tagEndorsement            // stripe set (8) | set of participants
-	tagRefusal                // participant (2) | length (1) | reason
-	tagChange                 // certificate.Change
-	tagSignature              // signature (64)
-	tagApprovals              // set of participants
-	tagTicket                 // certificate.Ticket
+	tagHeader       = 1 + iota // certificate.Header
+	tagEvidence                // certificate.Evidence
+	tagEndorsement             // stripe set (8) | set of participants
+	tagRefusal                 // participant (2) | length (1) | reason
+	tagChange                  // certificate.Change
+	tagSignature               // signature (64)
+	tagApprovals               // set of participants
+	tagTicket                  // certificate.Ticket
+	tagRegistration            // certificate.Registration
 )
 
 func (g *Graph) appendBody(data []byte, body Body) []byte {
@@ -80,6 +82,9 @@ func (g *Graph) appendBody(data []byte, body Body) []byte {
 	}
 	if body.Ticket != nil {
 		data = body.Ticket.Append(append(data, tagTicket))
+	}
+	for _, registration := range body.Registrations {
+		data = registration.Append(append(data, tagRegistration))
 	}
 	if body.DecisionSignature != nil {
 		data = append(append(data, tagSignature), body.DecisionSignature[:]...)
@@ -138,6 +143,14 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 			body.Change = new(certificate.ReadChange(reader))
 		case tag == tagTicket && body.Ticket == nil:
 			body.Ticket = new(certificate.ReadTicket(reader))
+		case tag == tagRegistration && g.Config.Settings.Has(genesis.RuleSessions):
+			r := certificate.ReadRegistration(reader)
+			if r.Round != g.Round || !g.Config.IsActive(r.Participant) || carried.Has(g.Space.GetSessionSlot(r.Participant)) {
+				reader.Fail("the registration of participant %d for round %d does not count in round %d, or is repeated", r.Participant, r.Round, g.Round)
+				break
+			}
+			carried.Add(g.Space.GetSessionSlot(r.Participant))
+			body.Registrations = append(body.Registrations, r)
 		case tag == tagSignature && body.DecisionSignature == nil:
 			body.DecisionSignature = new(signing.Signature)
 			reader.Fill(body.DecisionSignature[:])

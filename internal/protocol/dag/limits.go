@@ -17,7 +17,7 @@ const (
 	envelopeBytesCap = 896 << 10
 )
 
-// MaxCarriedItems is a number of headers and pieces of evidence with which an event of any roster is within GetMaxEnvelopeBytes.
+// MaxCarriedItems is a number of headers, registrations and pieces of evidence with which an event of any roster is within GetMaxEnvelopeBytes.
 const MaxCarriedItems = 768
 
 // GetMaxOrdinaryEvents bounds the events of a chain that are not witnesses.
@@ -29,6 +29,6 @@ func GetMaxOrdinaryEvents(config *genesis.Config) int {
 // GetMaxEnvelopeBytes bounds the length of an envelope, hints included.
 func GetMaxEnvelopeBytes(config *genesis.Config) int {
 	const perCreator = hintSize + 9 + 68 // hint, bitmap bit and increment, change approval
-	const perMember = 4 + 2*(certificate.HeaderSize+certificate.ReportSize) + 4 + MaxReasonBytes + genesis.MaxStripes/8
+	const perMember = 4 + 2*(certificate.HeaderSize+certificate.ReportSize) + 4 + MaxReasonBytes + genesis.MaxStripes/8 + 1 + certificate.RegistrationSize
 	return min(2048+config.MaxAmendmentBytes()+perCreator*len(config.FullNodes)+perMember*len(config.Members), envelopeBytesCap)
 }

@@ -19,8 +19,9 @@ type registry struct {
 	evidence      []*certificate.Evidence
 	forkProofs    []*certificate.Evidence // by creator
 	forkerCount   int
-	changes       []registeredChange // by variant
-	ticketOutputs []signing.Hash     // by variant
+	changes       []registeredChange                                 // by variant
+	ticketOutputs []signing.Hash                                     // by variant
+	registrations map[genesis.Participant][]certificate.Registration // by variant
 }
 
 type registeredChange struct {
@@ -32,10 +33,11 @@ func newRegistry(config *genesis.Config, space *lattice.Space) registry {
 	return registry{
 		known: space.NewBuilder(), headers: make([][]certificate.Header, len(config.Members)),
 		evidence: make([]*certificate.Evidence, len(config.Members)), forkProofs: make([]*certificate.Evidence, len(config.FullNodes)),
+		registrations: map[genesis.Participant][]certificate.Registration{},
 	}
 }
 
-// GetKnown returns the join of everything that the node knows, tickets aside, in the form of Event.View.
+// GetKnown returns the join of everything that the node knows, tickets and registrations aside, in the form of Event.View.
 // The Graph updates it in place.
 func (g *Graph) GetKnown() *lattice.Builder { return g.known }
 
@@ -67,6 +69,10 @@ func (g *Graph) isAmbiguous(event *Event) bool {
 func (g *Graph) GetChange(variant int) certificate.Change { return g.changes[variant].Change }
 
 func (g *Graph) prefersVariant(slot lattice.Slot, first, second int) bool {
+	if slot > g.Space.GetSeedSlot() {
+		variants := g.registrations[genesis.Participant(slot-g.Space.GetSessionSlot(0))]
+		return variants[first].Compare(variants[second]) > 0
+	}
 	if slot == g.Space.GetSeedSlot() {
 		return bytes.Compare(g.ticketOutputs[first][:], g.ticketOutputs[second][:]) < 0
 	}

@@ -100,6 +100,11 @@ func (g *Graph) verifyCandidates(candidates []*candidate) []bool {
 				owners = append(owners, index)
 			}
 		}
+		for _, r := range c.Registrations {
+			if !slices.Contains(g.registrations[r.Participant], r) {
+				checks, owners = append(checks, Check{r.Participant, r.Message(g.Config.NetworkID), r.Signature}), append(owners, index)
+			}
+		}
 	}
 	results := slices.Repeat([]bool{true}, len(candidates))
 	for index, valid := range g.VerifyAll(checks) {

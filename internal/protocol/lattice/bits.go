@@ -8,7 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// Slot is a position in a Vector: a participant's number, or one of the two that follow the last participant.
+// Slot is a position in a Vector: a participant's number, or one of the ordered slots that follow the last participant.
 type Slot int
 
 // Set is a bitmap of a fixed size. Operands of one operation have equal length.

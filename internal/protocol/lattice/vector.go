@@ -2,13 +2,16 @@
 // that one machine word operates on 64 participants.
 //
 // Values are ordered Missing < Rejected < Accept(h) < Equivocation. Join is the
-// maximum, except that two different accepts join to Equivocation. The last two slots
-// are the change slot and the seed slot, in which two different accepts join to the preferred one.
+// maximum, except that two different accepts join to Equivocation. The participants' slots are followed by
+// the ordered ones, in which two different accepts join to the preferred one: the change slot, the seed slot, and a
+// session slot per participant.
 package lattice
 
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // Level is the rank of a value in the lattice.
@@ -92,28 +95,35 @@ func (v *Vector) Get(slot Slot) Value {
 // Space creates the Vectors of one round. Equal Vectors normally share one
 // allocation, so that a pass over n parents handles each distinct one once.
 type Space struct {
-	slotCount, wordCount int
-	prefers              func(slot Slot, first, second int) bool
-	interned             map[uint64]*Vector
-	epoch                uint64
+	participantCount, slotCount, wordCount int
+	prefers                                func(slot Slot, first, second int) bool
+	interned                               map[uint64]*Vector
+	epoch                                  uint64
 	// hasConflicts says that some participant has a second variant.
 	hasConflicts bool
 }
 
-// NewSpace returns a Space with one slot per participant, the change slot and the seed slot.
-// prefers is a strict total order on the variants of each of the last two.
+// NewSpace returns the Space of participantCount participants. prefers is a strict total order on the variants of each ordered slot.
 func NewSpace(participantCount int, prefers func(slot Slot, first, second int) bool) *Space {
-	slotCount := participantCount + orderedSlotCount
-	return &Space{slotCount: slotCount, wordCount: len(NewBits(slotCount)), prefers: prefers, interned: map[uint64]*Vector{}}
+	slotCount := 2*participantCount + 2
+	return &Space{
+		participantCount: participantCount, slotCount: slotCount, wordCount: len(NewBits(slotCount)), prefers: prefers, interned: map[uint64]*Vector{},
+	}
 }
 
-const orderedSlotCount = 2
+// GetSlotCount returns the number of slots.
+func (s *Space) GetSlotCount() Slot { return Slot(s.slotCount) }
 
-// GetChangeSlot returns the index of the change slot, which equals the participant count.
-func (s *Space) GetChangeSlot() Slot { return Slot(s.slotCount - orderedSlotCount) }
+// GetChangeSlot returns the first ordered slot, which equals the participant count.
+func (s *Space) GetChangeSlot() Slot { return Slot(s.participantCount) }
 
-// GetSeedSlot returns the index of the seed slot, which is the last.
-func (s *Space) GetSeedSlot() Slot { return Slot(s.slotCount - 1) }
+// GetSeedSlot returns the second ordered slot.
+func (s *Space) GetSeedSlot() Slot { return s.GetChangeSlot() + 1 }
+
+// GetSessionSlot returns the ordered slot of participant.
+func (s *Space) GetSessionSlot(participant genesis.Participant) Slot {
+	return s.GetSeedSlot() + 1 + Slot(participant)
+}
 
 // NewBits returns an empty set of this Space's slots.
 func (s *Space) NewBits() Bits { return NewBits(s.slotCount) }
@@ -210,10 +220,19 @@ func (b *Builder) Raise(other *Vector) bool {
 }
 
 func (b *Builder) joinUnvisited(other *Vector) {
-	var ordered [orderedSlotCount]Value
-	for index := range ordered {
-		if slot := b.space.GetChangeSlot() + Slot(index); other.AtLeast(Accept).Has(slot) {
-			ordered[index] = b.space.joinValues(slot, b.Get(slot), other.Get(slot))
+	type slotValue struct {
+		slot  Slot
+		value Value
+	}
+	// Only the ordered slots whose variants differ need a comparison.
+	ordered, firstSlot := make([]slotValue, 0, 4), int(b.space.GetChangeSlot())
+	for index, mask := firstSlot/64, ^uint64(0)<<(firstSlot%64); index < b.space.wordCount; index, mask = index+1, ^uint64(0) {
+		if mask &= other.getWord(planeAccept, index); mask == 0 {
+			continue
+		}
+		for word := mask & b.compareVariants(other, index); word != 0; word &= word - 1 {
+			slot := Slot(index<<6 + bits.TrailingZeros64(word))
+			ordered = append(ordered, slotValue{slot, b.space.joinValues(slot, b.Get(slot), other.Get(slot))})
 		}
 	}
 	if b.space.hasConflicts {
@@ -221,11 +240,17 @@ func (b *Builder) joinUnvisited(other *Vector) {
 	} else {
 		Bits(b.words).AddAll(other.words[:planeUndefined*b.space.wordCount])
 	}
-	for index, value := range ordered {
-		if value.Level == Accept {
-			b.writeValue(b.space.GetChangeSlot()+Slot(index), value)
-		}
+	for _, joined := range ordered {
+		b.writeValue(joined.slot, joined.value)
 	}
+}
+
+// compareVariants returns the mask of the slots in word index whose variants differ.
+func (b *Builder) compareVariants(other *Vector, index int) (difference uint64) {
+	for plane := planeVariant; plane*b.space.wordCount < max(len(b.words), len(other.words)); plane++ {
+		difference |= b.getWord(plane, index) ^ other.getWord(plane, index)
+	}
+	return difference
 }
 
 // joinVariants joins other into b, so that different accepts become Equivocation.
@@ -233,11 +258,7 @@ func (b *Builder) joinVariants(other *Vector) {
 	b.growPlanes(other.countPlanes())
 	planeCount, wordCount := b.countPlanes(), b.space.wordCount
 	for index := range wordCount {
-		var difference uint64
-		for plane := planeVariant; plane < planeCount; plane++ {
-			difference |= b.getWord(plane, index) ^ other.getWord(plane, index)
-		}
-		conflict := difference & b.getWord(planeAccept, index) & other.getWord(planeAccept, index)
+		conflict := b.compareVariants(other, index) & b.getWord(planeAccept, index) & other.getWord(planeAccept, index)
 		conflict |= b.getWord(planeEquivocation, index) | other.getWord(planeEquivocation, index)
 		b.words[planeRejected*wordCount+index] |= other.getWord(planeRejected, index)
 		b.words[planeAccept*wordCount+index] |= other.getWord(planeAccept, index)

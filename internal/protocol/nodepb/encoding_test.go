@@ -22,7 +22,7 @@ func TestPaddedMessagesAreRefusedWithoutAllocation(t *testing.T) {
 		"certificates": &Reply{Certificates: make([]*RoundCertificates, elementCount)},
 		"changes":      &Message{Changes: make([][]byte, elementCount)},
 		"headers":      &Request{Kind: &Request_Headers{&HeaderSubmission{Headers: make([][]byte, elementCount)}}},
-		"sessions":     &SignerReply{Registration: &RegistrationReply{CallerSessions: make([][]byte, elementCount)}},
+		"sessions":     &SignerReply{Registration: &RegistrationReply{CallerRegistrations: make([][]byte, elementCount)}},
 	} {
 		data, decoded := Encode(message), message.ProtoReflect().New().Interface()
 		var err error

@@ -660,10 +660,9 @@ func (x *Reply) GetRecipe() []byte {
 
 // SignerMessage travels between neighbours on the signer channel. Every field is optional.
 type SignerMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SenderSession []byte                 `protobuf:"bytes,1,opt,name=sender_session,json=senderSession,proto3" json:"sender_session,omitempty"`
-	// The newest sessions that the sender has registered for the recipient's key.
-	RecipientSessions [][]byte `protobuf:"bytes,2,rep,name=recipient_sessions,json=recipientSessions,proto3" json:"recipient_sessions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest one of the sender's key, or of the recipient's.
+	Registration []byte `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	// Asks the recipient to prove that it runs with its key.
 	ChallengeNonce []byte    `protobuf:"bytes,3,opt,name=challenge_nonce,json=challengeNonce,proto3" json:"challenge_nonce,omitempty"`
 	Proof          *KeyProof `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
@@ -701,16 +700,9 @@ func (*SignerMessage) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *SignerMessage) GetSenderSession() []byte {
+func (x *SignerMessage) GetRegistration() []byte {
 	if x != nil {
-		return x.SenderSession
-	}
-	return nil
-}
-
-func (x *SignerMessage) GetRecipientSessions() [][]byte {
-	if x != nil {
-		return x.RecipientSessions
+		return x.Registration
 	}
 	return nil
 }
@@ -788,7 +780,7 @@ type SignerRequest struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*SignerRequest_KeyCheckNonce
-	//	*SignerRequest_Session
+	//	*SignerRequest_Registration
 	Kind          isSignerRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -840,10 +832,10 @@ func (x *SignerRequest) GetKeyCheckNonce() []byte {
 	return nil
 }
 
-func (x *SignerRequest) GetSession() []byte {
+func (x *SignerRequest) GetRegistration() []byte {
 	if x != nil {
-		if x, ok := x.Kind.(*SignerRequest_Session); ok {
-			return x.Session
+		if x, ok := x.Kind.(*SignerRequest_Registration); ok {
+			return x.Registration
 		}
 	}
 	return nil
@@ -858,16 +850,16 @@ type SignerRequest_KeyCheckNonce struct {
 	KeyCheckNonce []byte `protobuf:"bytes,1,opt,name=key_check_nonce,json=keyCheckNonce,proto3,oneof"`
 }
 
-type SignerRequest_Session struct {
-	// Asks the callee to register the caller's session.
-	Session []byte `protobuf:"bytes,2,opt,name=session,proto3,oneof"`
+type SignerRequest_Registration struct {
+	// Asks the callee to carry the caller's registration into the DAG.
+	Registration []byte `protobuf:"bytes,2,opt,name=registration,proto3,oneof"`
 }
 
 func (*SignerRequest_KeyCheckNonce) isSignerRequest_Kind() {}
 
-func (*SignerRequest_Session) isSignerRequest_Kind() {}
+func (*SignerRequest_Registration) isSignerRequest_Kind() {}
 
-// SignerReply answers a SignerRequest with the field of its kind. A key check also gets registration.caller_sessions.
+// SignerReply answers a SignerRequest with the field of its kind. A registration for another round than the open one gets none.
 type SignerReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyCheck      *KeyCheckReply         `protobuf:"bytes,1,opt,name=key_check,json=keyCheck,proto3" json:"key_check,omitempty"`
@@ -923,8 +915,10 @@ func (x *SignerReply) GetRegistration() *RegistrationReply {
 type KeyCheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The neighbour has not answered yet.
-	IsPending     bool   `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	IsPending bool   `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// A process has registered with the caller's key.
+	HasSession    bool `protobuf:"varint,3,opt,name=has_session,json=hasSession,proto3" json:"has_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,21 +967,26 @@ func (x *KeyCheckReply) GetSignature() []byte {
 	return nil
 }
 
+func (x *KeyCheckReply) GetHasSession() bool {
+	if x != nil {
+		return x.HasSession
+	}
+	return false
+}
+
+// RegistrationReply describes the callee's open round.
 type RegistrationReply struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Progress *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	// The callee signs events in its first undecided round.
-	IsVoting       bool     `protobuf:"varint,2,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	CallerSessions [][]byte `protobuf:"bytes,3,rep,name=caller_sessions,json=callerSessions,proto3" json:"caller_sessions,omitempty"`
-	// The caller's header and newest event claim in the callee's open round.
-	CallerHeader []byte `protobuf:"bytes,4,opt,name=caller_header,json=callerHeader,proto3" json:"caller_header,omitempty"`
-	CallerEvent  []byte `protobuf:"bytes,5,opt,name=caller_event,json=callerEvent,proto3" json:"caller_event,omitempty"`
-	// The callee's DAG has decided its open round, so it signs that model even without the decision certificate.
-	HasDecided bool `protobuf:"varint,6,opt,name=has_decided,json=hasDecided,proto3" json:"has_decided,omitempty"`
-	// The time since the callee's last certified round changed, rounded up. It is absent until that has happened in its process.
-	RoundAgeMilliseconds *uint64 `protobuf:"varint,7,opt,name=round_age_milliseconds,json=roundAgeMilliseconds,proto3,oneof" json:"round_age_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The callee signs events.
+	IsVoting bool `protobuf:"varint,1,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// The callee's key has signed no model.
+	IsModelUnsigned bool `protobuf:"varint,2,opt,name=is_model_unsigned,json=isModelUnsigned,proto3" json:"is_model_unsigned,omitempty"`
+	// The greatest registrations, the header and the newest event claim of the caller's key.
+	CallerRegistrations [][]byte `protobuf:"bytes,3,rep,name=caller_registrations,json=callerRegistrations,proto3" json:"caller_registrations,omitempty"`
+	CallerHeader        []byte   `protobuf:"bytes,4,opt,name=caller_header,json=callerHeader,proto3" json:"caller_header,omitempty"`
+	CallerEvent         []byte   `protobuf:"bytes,5,opt,name=caller_event,json=callerEvent,proto3" json:"caller_event,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegistrationReply) Reset() {
@@ -1020,13 +1019,6 @@ func (*RegistrationReply) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *RegistrationReply) GetProgress() *Progress {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
-}
-
 func (x *RegistrationReply) GetIsVoting() bool {
 	if x != nil {
 		return x.IsVoting
@@ -1034,9 +1026,16 @@ func (x *RegistrationReply) GetIsVoting() bool {
 	return false
 }
 
-func (x *RegistrationReply) GetCallerSessions() [][]byte {
+func (x *RegistrationReply) GetIsModelUnsigned() bool {
 	if x != nil {
-		return x.CallerSessions
+		return x.IsModelUnsigned
+	}
+	return false
+}
+
+func (x *RegistrationReply) GetCallerRegistrations() [][]byte {
+	if x != nil {
+		return x.CallerRegistrations
 	}
 	return nil
 }
@@ -1053,20 +1052,6 @@ func (x *RegistrationReply) GetCallerEvent() []byte {
 		return x.CallerEvent
 	}
 	return nil
-}
-
-func (x *RegistrationReply) GetHasDecided() bool {
-	if x != nil {
-		return x.HasDecided
-	}
-	return false
-}
-
-func (x *RegistrationReply) GetRoundAgeMilliseconds() uint64 {
-	if x != nil && x.RoundAgeMilliseconds != nil {
-		return *x.RoundAgeMilliseconds
-	}
-	return 0
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -1119,36 +1104,33 @@ const file_node_proto_rawDesc = "" +
 	"hadHeaders\x12\x1a\n" +
 	"\bevidence\x18\x04 \x03(\fR\bevidence\x12'\n" +
 	"\x0faddress_records\x18\x05 \x03(\fR\x0eaddressRecords\x12\x16\n" +
-	"\x06recipe\x18\x06 \x01(\fR\x06recipe\"\xc1\x01\n" +
-	"\rSignerMessage\x12%\n" +
-	"\x0esender_session\x18\x01 \x01(\fR\rsenderSession\x12-\n" +
-	"\x12recipient_sessions\x18\x02 \x03(\fR\x11recipientSessions\x12'\n" +
+	"\x06recipe\x18\x06 \x01(\fR\x06recipe\"\x8f\x01\n" +
+	"\rSignerMessage\x12\"\n" +
+	"\fregistration\x18\x01 \x01(\fR\fregistration\x12'\n" +
 	"\x0fchallenge_nonce\x18\x03 \x01(\fR\x0echallengeNonce\x121\n" +
 	"\x05proof\x18\x04 \x01(\v2\x1b.jinhollow.node.v2.KeyProofR\x05proof\">\n" +
 	"\bKeyProof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"]\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"g\n" +
 	"\rSignerRequest\x12(\n" +
-	"\x0fkey_check_nonce\x18\x01 \x01(\fH\x00R\rkeyCheckNonce\x12\x1a\n" +
-	"\asession\x18\x02 \x01(\fH\x00R\asessionB\x06\n" +
+	"\x0fkey_check_nonce\x18\x01 \x01(\fH\x00R\rkeyCheckNonce\x12$\n" +
+	"\fregistration\x18\x02 \x01(\fH\x00R\fregistrationB\x06\n" +
 	"\x04kind\"\x96\x01\n" +
 	"\vSignerReply\x12=\n" +
 	"\tkey_check\x18\x01 \x01(\v2 .jinhollow.node.v2.KeyCheckReplyR\bkeyCheck\x12H\n" +
-	"\fregistration\x18\x02 \x01(\v2$.jinhollow.node.v2.RegistrationReplyR\fregistration\"L\n" +
+	"\fregistration\x18\x02 \x01(\v2$.jinhollow.node.v2.RegistrationReplyR\fregistration\"m\n" +
 	"\rKeyCheckReply\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd1\x02\n" +
-	"\x11RegistrationReply\x127\n" +
-	"\bprogress\x18\x01 \x01(\v2\x1b.jinhollow.node.v2.ProgressR\bprogress\x12\x1b\n" +
-	"\tis_voting\x18\x02 \x01(\bR\bisVoting\x12'\n" +
-	"\x0fcaller_sessions\x18\x03 \x03(\fR\x0ecallerSessions\x12#\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vhas_session\x18\x03 \x01(\bR\n" +
+	"hasSession\"\xd7\x01\n" +
+	"\x11RegistrationReply\x12\x1b\n" +
+	"\tis_voting\x18\x01 \x01(\bR\bisVoting\x12*\n" +
+	"\x11is_model_unsigned\x18\x02 \x01(\bR\x0fisModelUnsigned\x121\n" +
+	"\x14caller_registrations\x18\x03 \x03(\fR\x13callerRegistrations\x12#\n" +
 	"\rcaller_header\x18\x04 \x01(\fR\fcallerHeader\x12!\n" +
-	"\fcaller_event\x18\x05 \x01(\fR\vcallerEvent\x12\x1f\n" +
-	"\vhas_decided\x18\x06 \x01(\bR\n" +
-	"hasDecided\x129\n" +
-	"\x16round_age_milliseconds\x18\a \x01(\x04H\x00R\x14roundAgeMilliseconds\x88\x01\x01B\x19\n" +
-	"\x17_round_age_millisecondsB9Z7github.com/jinhollow/jinhollow/internal/protocol/nodepbb\x06proto3"
+	"\fcaller_event\x18\x05 \x01(\fR\vcallerEventB9Z7github.com/jinhollow/jinhollow/internal/protocol/nodepbb\x06proto3"
 
 var (
 	file_node_proto_rawDescOnce sync.Once
@@ -1194,12 +1176,11 @@ var file_node_proto_depIdxs = []int32{
 	10, // 10: jinhollow.node.v2.SignerMessage.proof:type_name -> jinhollow.node.v2.KeyProof
 	13, // 11: jinhollow.node.v2.SignerReply.key_check:type_name -> jinhollow.node.v2.KeyCheckReply
 	14, // 12: jinhollow.node.v2.SignerReply.registration:type_name -> jinhollow.node.v2.RegistrationReply
-	0,  // 13: jinhollow.node.v2.RegistrationReply.progress:type_name -> jinhollow.node.v2.Progress
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -1217,9 +1198,8 @@ func file_node_proto_init() {
 	}
 	file_node_proto_msgTypes[11].OneofWrappers = []any{
 		(*SignerRequest_KeyCheckNonce)(nil),
-		(*SignerRequest_Session)(nil),
+		(*SignerRequest_Registration)(nil),
 	}
-	file_node_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -68,8 +68,6 @@ type Ready struct {
 	// PayloadJobs concern the payloads that Storage.OpenPayloads opened last.
 	PayloadJobs dispersal.Jobs
 	ModelJobs   aggregation.Jobs
-	// Registry, if not nil, is to be stored in the background. Its result is HandleRegistrySaved.
-	Registry []byte
 	// FinishedHeaders holds the headers of finished rounds, to be stored in the background for Storage.ListHeaders.
 	FinishedHeaders [][]certificate.Header
 	// Conflict is set once, for the first proof of another history.

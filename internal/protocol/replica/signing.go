@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,11 +25,11 @@ func (r *Replica) restoreSigner() error {
 		r.logger.Warn("the operator has ended the abstention; the node may contradict its earlier signatures")
 	}
 	r.signer = r.options.Factory.NewSigner(r.now, signer.Options{
-		Key: r.options.Key, Head: r.head, Record: state.Record, Registry: state.Registry, LastWALRound: state.LastWALRound,
+		Key: r.options.Key, Head: r.head, Record: state.Record, LastWALRound: state.LastWALRound,
 		Recovery: r.options.Recovery, LockID: r.options.LockID, ConfirmStart: r.options.ConfirmStart, Tuning: r.timing,
-		KeyCheckPeers: signer.ListKeyCheckPeers(r.roster.Role), Random: r.options.Random,
+		Random: r.options.Random,
 	})
-	for round := state.LastWALRound + 1; round <= r.head.GetDecidedRound(); round++ {
+	for round := min(state.LastWALRound, r.head.GetDecidedRound()); round <= r.head.GetDecidedRound(); round++ {
 		if decision, err := r.storage.GetDecision(round); err == nil {
 			r.signer.HandleDecision(r.storage.GetConfig(round), decision)
 		}
@@ -64,9 +64,8 @@ func (r *Replica) hasHadNumber(participant genesis.Participant) bool {
 // advanceSigner holds the signer's output back until its record is durable, and meanwhile takes no further one.
 func (r *Replica) advanceSigner() {
 	r.signer.Follow(r.now, r.head, r.catchUp.GetState())
-	if r.diskFailure != nil && r.unsavedSigner != nil {
-		// Without a disk the process cannot supersede a session, and would keep taking the links of its replacement.
-		r.ready.Stop = cmp.Or(r.unsavedSigner.Stop, r.signer.CheckRivalSession())
+	// Also without a disk, or the process would keep taking the links of its replacement.
+	if r.ready.Stop = r.signer.GetStopCause(); r.diskFailure != nil && r.unsavedSigner != nil {
 		return
 	}
 	var ready signer.Ready
@@ -82,7 +81,6 @@ func (r *Replica) advanceSigner() {
 		}
 	}
 	r.addOutput(&ready.Output)
-	r.ready.Registry, r.ready.Stop = ready.Registry, ready.Stop
 	r.links.mayDial = r.links.mayDial && !ready.SuspendDialing || ready.MayDialNeighbors
 	if r.canRaisePermission() {
 		r.raisePermission(r.signer.GetPermission())
@@ -123,7 +121,14 @@ func (r *Replica) releaseHeader(header certificate.Header) {
 	}
 }
 
-// HandleRegistrySaved takes the result of storing Ready.Registry.
-func (r *Replica) HandleRegistrySaved(now time.Duration, err error) {
-	r.signer.HandleRegistrySaved(now, err)
+// SyncRegistrations must succeed before a reply on machine.ChannelSigner leaves, so that no power loss hides the caller's
+// registration from a second process. The driver first takes the inputs that are waiting, which then share the fsync.
+func (r *Replica) SyncRegistrations(now time.Duration) error {
+	if r.now = now; r.round != nil && r.round.gossip != nil {
+		r.advanceGossip(r.round)
+	}
+	if r.diskFailure != nil || r.mustDropRounds() {
+		return errors.New("the node cannot store a registration now")
+	}
+	return nil
 }

@@ -48,7 +48,6 @@ type Storage interface {
 // SignerState is what earlier processes have left for the signer. See signer.Options.
 type SignerState struct {
 	Record       *signer.Record
-	Registry     []byte
 	LastWALRound uint64
 }
 

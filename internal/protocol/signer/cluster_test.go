@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -22,14 +23,17 @@ type cluster struct {
 	t      *testing.T
 	head   catchup.Head
 	random *rand.Rand
-	// peers is indexed by participant. They share one DAG.
+	// peers is indexed by participant. They share the messages of dag, and have their own registrations.
 	peers       []*Signer
 	dag         *fakeDAG
 	unreachable []genesis.Participant
+	// isClosed keeps the open round's decision from naming another session.
+	isClosed bool
 }
 
 // fakeDAG holds messages of participant 0.
 type fakeDAG struct {
+	DAG
 	header *certificate.Header
 	events []certificate.EventClaim
 }
@@ -50,13 +54,33 @@ func (d *fakeDAG) FindEvent(_ genesis.Participant, sequence uint32) (certificate
 	return d.events[sequence-1], true
 }
 
+// peerDAG adds one peer's registrations of round to a fakeDAG.
+type peerDAG struct {
+	*fakeDAG
+	round         uint64
+	registrations []certificate.Registration
+}
+
+func (d *peerDAG) AddRegistration(_ time.Duration, registration certificate.Registration) error {
+	if registration.Round != d.round {
+		return errors.New("another round is open")
+	}
+	d.registrations = append(d.registrations, registration)
+	slices.SortFunc(d.registrations, func(a, b certificate.Registration) int { return b.Compare(a) })
+	d.registrations = slices.Compact(d.registrations)
+	return nil
+}
+
+func (d *peerDAG) ListRegistrations(genesis.Participant) []certificate.Registration {
+	return d.registrations[:min(len(d.registrations), consensus.KeptRegistrationCount)]
+}
+
 type process struct {
 	*Signer
 	cluster *cluster
 	dag     fakeDAG
 	// disk is the durable Record.
 	disk *Record
-	err  error
 }
 
 // newCluster returns a network in round certifiedRound+1.
@@ -64,23 +88,46 @@ func newCluster(t *testing.T, fullNodeCount int, certifiedRound uint64) *cluster
 	c := &cluster{Network: testnetwork.New(fullNodeCount, fullNodeCount), t: t, random: rand.New(rand.NewPCG(1, 2)), dag: new(fakeDAG)}
 	c.head = catchup.Head{Config: c.Config, CertifiedRound: certifiedRound}
 	for index := range c.Keys {
-		c.peers = append(c.peers, c.newPeer(index, nil))
+		c.peers = append(c.peers, c.newPeer(index))
 	}
 	return c
 }
 
-// newPeer returns a full node that has registered and votes.
-func (c *cluster) newPeer(index int, registry []byte) *Signer {
-	peer := New(c.Now(), Options{Key: c.Keys[index], Head: c.head, Record: c.newRecord(ModeActive), Registry: registry, Random: c.random})
-	peer.beginSession()
-	peer.state, peer.registration.hasCompleted = stateRegistered, true
-	peer.Follow(c.Now(), c.head, catchup.StateCurrent)
-	peer.OpenRound(Round{Number: c.head.CertifiedRound + 1, Self: genesis.Participant(index), DAG: c.dag})
+// newPeer returns a full node that votes.
+func (c *cluster) newPeer(index int) *Signer {
+	peer := New(c.Now(), Options{Key: c.Keys[index], Head: c.head, Record: c.newFirstRecord(), Random: c.random})
+	peer.state, peer.registration.Round, peer.registration.confirmedRound = stateRunning, 1, noRound
+	peer.keyCheck.config = c.Config
+	peer.options.ConfirmStart = func() bool { return false }
+	c.openRound(peer)
 	return peer
 }
 
-func (c *cluster) newRecord(mode Mode) *Record {
-	return &Record{NetworkID: c.Config.NetworkID, Mode: mode}
+func (c *cluster) openRound(peer *Signer) {
+	round := c.head.CertifiedRound + 1
+	peer.Follow(c.Now(), c.head, catchup.StateCurrent)
+	peer.OpenRound(Round{Number: round, Self: peer.role.Self, DAG: &peerDAG{fakeDAG: c.dag, round: round}, HasSignedModel: func() bool { return false }})
+}
+
+func (c *cluster) newFirstRecord() *Record { return new(NewFirstRecord(c.Config.NetworkID)) }
+
+// newCrashRecord returns the record of a running process with session 0.
+func (c *cluster) newCrashRecord() *Record {
+	return &Record{NetworkID: c.Config.NetworkID, Participant: new(genesis.Participant), Sessions: []certificate.Session{0}}
+}
+
+// decideRound returns the open round's decision, which names the greatest registration at any peer.
+func (c *cluster) decideRound() certificate.Decision {
+	greatest := certificate.Registration{Session: c.head.Sessions.Get(0)}
+	for _, peer := range c.peers {
+		if dag := peer.rounds.open.DAG; dag != nil && !c.isClosed {
+			greatest = slices.MaxFunc(append([]certificate.Registration{greatest}, dag.ListRegistrations(0)...), certificate.Registration.Compare)
+		}
+	}
+	return certificate.Decision{
+		Statement: certificate.DecisionStatement{Round: c.head.CertifiedRound + 1}, Table: make(certificate.Table, len(c.Keys)),
+		Sessions: certificate.Sessions{greatest.Session},
+	}
 }
 
 func (c *cluster) startProcess(record *Record, edits ...func(*Options)) *process {
@@ -95,14 +142,18 @@ func (c *cluster) startProcess(record *Record, edits ...func(*Options)) *process
 
 // advanceRound certifies the open round at all peers and at processes.
 func (c *cluster) advanceRound(processes ...*process) {
-	c.head.CertifiedRound++
-	*c.dag = fakeDAG{}
-	for _, peer := range c.peers {
-		peer.Follow(c.Now(), c.head, catchup.StateCurrent)
-		peer.rounds.open.Number++
-	}
+	decision := c.decideRound()
+	c.certifyRound(decision)
 	for _, p := range processes {
+		p.HandleDecision(c.Config, decision)
 		p.followCluster()
+	}
+}
+
+func (c *cluster) certifyRound(decision certificate.Decision) {
+	c.head.CertifiedRound, c.head.Sessions, c.head.Decision, c.isClosed, *c.dag = decision.Statement.Round, decision.Sessions, nil, false, fakeDAG{}
+	for _, peer := range c.peers {
+		c.openRound(peer)
 	}
 }
 
@@ -125,7 +176,6 @@ func (p *process) runFor(duration time.Duration) {
 		if ready.Record != nil {
 			p.disk = p.encodeAndDecode(ready.Record)
 		}
-		p.err = errors.Join(p.err, ready.Stop)
 		for _, call := range ready.Calls {
 			result := machine.CallResult{ID: call.ID, Peer: call.Peer, Err: errors.New("unreachable")}
 			if !slices.Contains(c.unreachable, call.Peer) {

@@ -1,22 +1,26 @@
 package signer
 
 import (
+	"time"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 )
 
-// DAG is a Signer's read-only view of the open round.
+// DAG is a Signer's view of the open round.
 type DAG interface {
 	FindHeader(genesis.Participant) (certificate.Header, bool)
 	// GetHeight and FindEvent refer to the participant's first branch.
 	GetHeight(genesis.Participant) uint32
 	FindEvent(participant genesis.Participant, sequence uint32) (certificate.EventClaim, bool)
+	AddRegistration(now time.Duration, registration certificate.Registration) error
+	ListRegistrations(genesis.Participant) []certificate.Registration
 }
 
 type consensusDAG struct {
 	config *genesis.Config
-	round  *consensus.Round
+	*consensus.Round
 }
 
 // NewDAG returns the view of round, which config governs.
@@ -24,7 +28,7 @@ func NewDAG(config *genesis.Config, round *consensus.Round) DAG { return consens
 
 func (d consensusDAG) FindHeader(participant genesis.Participant) (certificate.Header, bool) {
 	if d.config.IsActive(participant) {
-		if headers := d.round.GetGraph().GetHeaders(participant); len(headers) > 0 {
+		if headers := d.GetGraph().GetHeaders(participant); len(headers) > 0 {
 			return headers[0], true
 		}
 	}
@@ -33,15 +37,15 @@ func (d consensusDAG) FindHeader(participant genesis.Participant) (certificate.H
 
 func (d consensusDAG) GetHeight(participant genesis.Participant) uint32 {
 	if creator, isFull := d.config.CreatorIndex(participant); isFull {
-		return d.round.GetGraph().GetHeights()[creator]
+		return d.GetGraph().GetHeights()[creator]
 	}
 	return 0
 }
 
 func (d consensusDAG) FindEvent(participant genesis.Participant, sequence uint32) (certificate.EventClaim, bool) {
 	if creator, isFull := d.config.CreatorIndex(participant); isFull {
-		if event := d.round.GetGraph().GetEvent(creator, sequence); event != nil {
-			return d.round.GetGraph().GetClaim(event), true
+		if event := d.GetGraph().GetEvent(creator, sequence); event != nil {
+			return d.GetGraph().GetClaim(event), true
 		}
 	}
 	return certificate.EventClaim{}, false

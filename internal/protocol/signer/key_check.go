@@ -15,54 +15,48 @@ import (
 )
 
 const (
+	// keyCheckPeerCount of its neighbours suffice to find a running full node.
 	keyCheckPeerCount = 3
 	nonceBytes        = 32
 )
 
-// keyCheck keeps a process that is started by mistake from superseding a healthy one. It sends a nonce to full nodes,
+// keyCheck keeps a process that is started by mistake from replacing a healthy one. It sends a nonce to full nodes,
 // which forward it over their link to the key and return the signature that comes back. Only the key's holder can
 // produce one, so a faulty peer cannot prevent a start. Safety does not depend on the check.
 type keyCheck struct {
-	// config is the one whose full nodes the check calls.
-	config  *genesis.Config
-	nonce   signing.Message
+	// config is the one whose full nodes the check calls, and isFounding says that it calls only a few.
+	config     *genesis.Config
+	isFounding bool
+	nonce      signing.Message
+	// No registration begins while query is active. timeout is unset until enough peers have replied.
 	query   *fetch.Query[nodepb.SignerReply]
 	timeout machine.Deadline
-	// hasFinished says that query has ended. The node dials once search has ended too, or at dialTime.
-	hasFinished bool
-	dialTime    machine.Deadline
-	// hasSeenSession says that a reply has claimed a session of the key.
-	hasSeenSession bool
-	// hasReply says that a peer has replied since startTime. Without a reply the check has shown nothing, so probe then
-	// calls the full nodes until one replies. mustRepeat says that the first reply came after an outage.
-	startTime            time.Duration
+	// dialTime ends the wait for query before the node dials, unless no peer has replied. The check has then shown
+	// nothing, so it calls all full nodes until one does, and starts again, once per config.
+	dialTime             machine.Deadline
 	hasReply, mustRepeat bool
-	failureCount         int
-	probe                *fetch.Query[nodepb.SignerReply]
-	// isRepeatAfterOutage bounds the repetitions to one per config, so that slow replies cannot prevent a start.
-	isRepeatAfterOutage bool
-	search              keySearch
 }
 
-// ListKeyCheckPeers returns the default of Options.KeyCheckPeers.
-func ListKeyCheckPeers(role catchup.Role) []genesis.Participant {
-	if !role.IsMember {
-		return nil
+// listKeyCheckPeers returns the full nodes that can have a link to the key, and the number of replies to wait for.
+func (s *Signer) listKeyCheckPeers() (peers []genesis.Participant, minReplyCount int) {
+	if creator, isFull := s.role.Config.CreatorIndex(s.role.Self); s.role.IsMember && isFull {
+		for _, neighbor := range gossip.NewTopology(s.role.Config).GetNeighbors(creator) {
+			peers = append(peers, s.role.Config.FullNodes[neighbor])
+		}
+	} else if s.role.IsMember {
+		peers = catchup.ListInitialUplinks(s.role)
 	}
-	if !role.IsFull {
-		return catchup.ListInitialUplinks(role)
+	if s.isFounding() {
+		return peers[:min(len(peers), keyCheckPeerCount)], 1
+	} else if s.role.IsFull || !s.role.IsMember {
+		return peers, 1
 	}
-	peers := listGossipNeighbors(role)
-	return peers[:min(len(peers), keyCheckPeerCount)]
+	// A light node may have replaced all of its initial uplinks.
+	return s.role.OrderPeers().Fill(peers, len(s.role.Config.FullNodes), nil), s.role.GetQuorumSize()
 }
 
-func listGossipNeighbors(role catchup.Role) (peers []genesis.Participant) {
-	creator, _ := role.Config.CreatorIndex(role.Self)
-	for _, neighbor := range gossip.NewTopology(role.Config).GetNeighbors(creator) {
-		peers = append(peers, role.Config.FullNodes[neighbor])
-	}
-	return peers
-}
+// isFounding reports whether the start may be part of the founding. All nodes then start at once, and each call to a new peer costs a TLS handshake.
+func (s *Signer) isFounding() bool { return s.isFirstStart && s.head.GetDecidedRound() == 0 }
 
 func (s *Signer) buildProofMessage(nonce []byte) signing.Message {
 	return signing.NewMessage("key-in-use", s.record.NetworkID).Bytes(nonce)
@@ -72,75 +66,52 @@ func (c *keyCheck) buildRequest() []byte {
 	return nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: c.nonce}})
 }
 
-func (s *Signer) generateNonce() (nonce signing.Message) {
-	for len(nonce) < nonceBytes {
-		nonce = nonce.Uint64(s.options.Random.Uint64())
-	}
-	return nonce
-}
-
-func (c *keyCheck) cancelQueries() {
-	c.query.Cancel()
-	c.probe.Cancel()
-	c.timeout.Clear()
-	c.dialTime.Clear()
-	c.search.cancelQuery()
-}
-
-// repeatKeyCheck starts over with a new nonce. Peers cache the proofs of the previous one, whose signer may since have
-// exited on a proof of this process.
-func (s *Signer) repeatKeyCheck() {
-	s.keyCheck.cancelQueries()
-	s.keyCheck = keyCheck{hasSeenSession: s.keyCheck.hasSeenSession}
-	s.state, s.ready.SuspendDialing = stateCheckingKey, true
-	s.startKeyCheck(ListKeyCheckPeers(s.role))
-}
-
-// recordKeyCheckReply takes the outcome of any call of the check. reply is nil if the call has failed.
-func (s *Signer) recordKeyCheckReply(reply *nodepb.SignerReply) {
+// startKeyCheck draws a new nonce. Peers cache the proofs of the previous one, whose signer may since have exited.
+func (s *Signer) startKeyCheck(isRepeat bool) {
 	c := &s.keyCheck
-	if reply.GetKeyCheck() == nil {
-		c.failureCount++
-	} else if !c.hasReply {
-		followsOutage := c.failureCount >= keyCheckPeerCount || s.now-c.startTime > s.timing.RequestTimeout
-		c.hasReply, c.mustRepeat = true, c.probe != nil || followsOutage && !c.isRepeatAfterOutage && !s.isFounding()
+	c.query.Cancel()
+	*c = keyCheck{config: s.head.Config, isFounding: s.isFounding(), hasReply: isRepeat, dialTime: machine.At(s.now + s.timing.KeyCheckTimeout)}
+	for len(c.nonce) < nonceBytes {
+		c.nonce = c.nonce.Uint64(s.options.Random.Uint64())
 	}
-}
-
-// isFounding reports whether the start may be part of the founding. All nodes then start at once, and each call to a new peer costs a TLS handshake.
-func (s *Signer) isFounding() bool {
-	return s.startMode == ModeFirstStart && s.head.GetDecidedRound() == 0 && !s.keyCheck.hasSeenSession
-}
-
-func (s *Signer) startKeyCheck(peers []genesis.Participant) {
-	c, remainingCount := &s.keyCheck, len(peers)
-	c.config, c.startTime = s.head.Config, s.now
-	// If the stored roster lacks the key, search starts once the catch-up has added it.
-	if remainingCount > 0 || !s.role.IsMember {
-		c.nonce = s.generateNonce()
-	}
-	if remainingCount == 0 {
-		c.timeout = machine.At(s.now)
+	s.state, s.ready.SuspendDialing = stateCheckingKey, true
+	peers, minReplyCount := s.listKeyCheckPeers()
+	if len(peers) == 0 {
 		return
 	}
-	c.timeout = machine.At(s.now + s.timing.KeyCheckTimeout)
-	c.dialTime = c.timeout
+	replied, pending := map[genesis.Participant]bool{}, map[genesis.Participant]bool{}
+	startTime, failureCount, enoughTime := s.now, 0, time.Duration(0)
 	c.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
-		Peers: fetch.NewRotation(peers, nil), Required: remainingCount, BuildRequest: c.buildRequest,
+		Peers: fetch.NewRotation(peers, nil), Required: len(peers), BuildRequest: c.buildRequest,
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
-			s.recordKeyCheckReply(reply)
-			c.hasSeenSession = c.hasSeenSession || len(reply.GetRegistration().GetCallerSessions()) > 0
-			if reply.GetKeyCheck().GetIsPending() {
-				return false
+			result := reply.GetKeyCheck()
+			if result == nil {
+				failureCount++
+				return len(replied) >= minReplyCount && !pending[peer]
 			}
-			// The last reply gets less time, so that one frozen peer does not delay every start.
-			if remainingCount--; remainingCount == 1 {
-				c.timeout.Arm(s.now + s.timing.RequestTimeout)
+			if !c.hasReply && !c.isFounding {
+				c.mustRepeat = failureCount >= keyCheckPeerCount || s.now-startTime > s.timing.RequestTimeout
 			}
-			s.checkKeyProof(peer, reply.GetKeyCheck().GetSignature())
-			return true
+			if len(replied) < minReplyCount {
+				enoughTime = s.now
+			}
+			c.hasReply, replied[peer], pending[peer], s.isFirstStart = true, true, true, s.isFirstStart && !result.HasSession
+			if !result.IsPending {
+				delete(pending, peer)
+			}
+			// The timeout is relative to enoughTime, so that faulty peers cannot extend it with further replies.
+			switch {
+			case len(replied) < minReplyCount:
+			case len(pending) > 0:
+				c.timeout = machine.At(enoughTime + s.timing.KeyCheckTimeout)
+			case s.role.IsFull && len(replied) >= keyCheckPeerCount:
+				c.timeout = machine.At(s.now)
+			default:
+				c.timeout = machine.At(enoughTime + s.timing.RequestTimeout)
+			}
+			s.checkKeyProof(peer, result.Signature)
+			return !result.IsPending
 		},
-		Finish: func() { c.timeout.Arm(s.now) },
 	})
 }
 
@@ -154,46 +125,35 @@ func (s *Signer) checkKeyProof(peer genesis.Participant, signature []byte) {
 
 func (s *Signer) updateKeyCheck() {
 	c := &s.keyCheck
-	if s.state == stateCheckingKey && !c.hasFinished && !c.timeout.IsSet() {
-		s.startKeyCheck(s.options.KeyCheckPeers)
-	}
 	// Under another config a running process has links to other nodes.
-	if isNewConfig := c.nonce != nil && c.config != s.head.Config; s.isStarting() && (isNewConfig || c.mustRepeat) {
-		s.repeatKeyCheck()
-		c.isRepeatAfterOutage = !isNewConfig
+	isOutdated := c.config != s.head.Config || c.isFounding && !s.isFounding() && !s.role.IsFull
+	if s.state != stateStopped && s.registration.Round == 0 && (isOutdated || c.mustRepeat) {
+		s.startKeyCheck(!isOutdated)
 	}
-	if c.timeout.Expire(s.now) {
-		c.query.Cancel()
-		c.hasFinished = true
-	}
-	s.updateKeySearch()
 	isDialDue := c.dialTime.Expire(s.now)
+	if c.timeout.Expire(s.now) || isDialDue && (s.role.IsFull || c.isFounding || !c.hasReply) {
+		c.query.Cancel()
+	}
 	switch {
-	case s.state != stateCheckingKey || !c.hasFinished || c.probe != nil:
-	case c.query != nil && !c.hasReply && !c.isRepeatAfterOutage:
-		c.probe = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
+	case s.state != stateCheckingKey:
+	case isDialDue && !c.hasReply:
+		c.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
 			Peers: s.role.OrderPeers(), Required: keyCheckPeerCount, BuildRequest: c.buildRequest,
 			Accept: func(_ genesis.Participant, reply *nodepb.SignerReply) bool {
-				s.recordKeyCheckReply(reply)
-				return c.hasReply
+				c.mustRepeat = c.mustRepeat || reply.GetKeyCheck() != nil
+				return c.mustRepeat
 			},
 		})
-	case isDialDue || !c.search.query.IsActive():
+	case isDialDue || !c.query.IsActive():
 		c.dialTime.Clear()
-		s.state, s.ready.MayDialNeighbors = stateCatchingUp, true
+		s.state, s.ready.MayDialNeighbors = stateRunning, true
 	}
 }
 
-// isStarting reports whether the process has yet to begin its first session.
-func (s *Signer) isStarting() bool {
-	return s.state == stateCheckingKey || s.state == stateCatchingUp && s.registration.query == nil
-}
-
-// answerChallenge proves nothing during the own check or search, so that of two processes that start together one continues.
+// answerChallenge proves nothing during the own check, so that of two processes that start together one continues.
 func (s *Signer) answerChallenge(peer genesis.Participant, nonce []byte) {
 	proof := &nodepb.KeyProof{Nonce: nonce}
-	isChecking := s.state == stateCheckingKey || s.keyCheck.search.query.IsActive()
-	if !isChecking && s.state != stateStopped && !bytes.Equal(nonce, s.keyCheck.nonce) {
+	if s.state == stateRunning && !s.keyCheck.query.IsActive() && !bytes.Equal(nonce, s.keyCheck.nonce) {
 		signature := s.options.Key.Sign(s.buildProofMessage(nonce))
 		proof.Signature = signature[:]
 	}

@@ -5,31 +5,16 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// HandleDecision takes each durable decision. One that the key has contributed to without a WAL proves an old directory.
-func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Decision) {
-	round := decision.Statement.Round
-	self, isMember := config.FindParticipant(s.options.Key.Public())
-	if !isMember || round <= s.rounds.lastWALRound {
-		return
-	}
-	hasHeader := decision.Table[self].Kind == certificate.Accept || decision.Table[self].Kind == certificate.Rejected
-	hasSignature := slices.ContainsFunc(decision.Certificate.Signatures, func(s certificate.Signature) bool { return s.Signer == self })
-	if hasHeader || hasSignature {
-		s.handleUnknownMessage(round, "a header or decision signature")
-	}
-}
-
-// checkWALLength starts a recovery if the WAL of the open round has lost records since the round was last closed.
+// checkWALLength discards the session if the WAL of the open round has lost records since the round was last closed.
 func (s *Signer) checkWALLength() {
 	open := s.rounds.open
 	if open.CountSyncedRecords == nil || open.Number != s.record.WALRound || s.isWALDeleted(open.Number) || s.AdoptsOwnEvents(open.Number) {
 		return
 	}
-	if count := open.CountSyncedRecords(); count < s.record.WALRecordCount && open.Number > s.record.AbstainThrough {
-		s.startRecovery(fmt.Sprintf("the WAL of round %d has %d of its %d synced records", open.Number, count, s.record.WALRecordCount))
+	if count := open.CountSyncedRecords(); count < s.record.WALRecordCount {
+		s.discardSession(s.rounds.session, fmt.Sprintf("the WAL of round %d has %d of its %d synced records", open.Number, count, s.record.WALRecordCount))
 	}
 }
 
@@ -53,7 +38,7 @@ func (s *Signer) compareWithOpenRound() {
 		s.compareOwnHeader(header)
 	}
 	if s.lacksPeerEvent() {
-		s.handleUnknownMessage(s.rounds.open.Number, "an event")
+		s.handleUnknownMessage(s.rounds.open.Number, s.rounds.session, "an event")
 	}
 }
 
@@ -76,15 +61,13 @@ func (s *Signer) compareOwnHeader(header certificate.Header) {
 	if open.OwnHeader == nil {
 		open.OwnHeader = &header
 	}
-	s.handleUnknownMessage(open.Number, "a header")
+	s.handleUnknownMessage(open.Number, s.rounds.session, "a header")
 }
 
-// handleUnknownMessage reacts to proof that the key has signed something in round that the disk lacks. Only a whole
-// round without such a message ends an abstention.
-func (s *Signer) handleUnknownMessage(round uint64, description string) {
-	s.rounds.unknownMessageRound = max(s.rounds.unknownMessageRound, round)
-	if round >= s.record.AbstainThrough && !s.AdoptsOwnEvents(round) {
-		s.startRecovery(fmt.Sprintf("peers hold %s of round %d that this key signed and the data directory lacks", description, round))
+// handleUnknownMessage takes proof that the key has signed something that the disk lacks, in round and so under session.
+func (s *Signer) handleUnknownMessage(round uint64, session certificate.Session, description string) {
+	if !s.AdoptsOwnEvents(round) {
+		s.discardSession(session, fmt.Sprintf("peers hold %s of round %d that this key signed and the data directory lacks", description, round))
 	}
 }
 
@@ -98,5 +81,5 @@ func (s *Signer) awaitsOwnEvents() bool {
 // AdoptsOwnEvents reports whether the operator's override covers round: the DAG then continues the chain of own events
 // that peers hold.
 func (s *Signer) AdoptsOwnEvents(round uint64) bool {
-	return s.options.Recovery == RecoveryForceSigning && (!s.registration.hasCompleted || round <= s.record.UncertainThrough)
+	return s.options.Recovery == RecoveryForceSigning && round <= s.handover.namedRound
 }

@@ -26,24 +26,20 @@ const (
 
 // GetPermission returns the permission for the open round. It is valid once the Record of the last Ready is durable.
 func (s *Signer) GetPermission() Permission {
-	r, round := &s.rounds, s.rounds.open.Number
+	round, session := s.rounds.open.Number, s.rounds.session
 	switch {
-	case round == 0 || s.state == stateCheckingKey || s.state == stateStopped:
+	case round == 0 || s.state != stateRunning || !s.hasSession(round, session) || s.isWALDeleted(round) || s.awaitsOwnEvents():
 		return PermitNothing
-	case s.record.Mode == ModeRecovering || round <= s.record.AbstainThrough:
-		return PermitNothing
-	case s.isWALDeleted(round):
-		return PermitNothing
-	case s.awaitsOwnEvents():
-		return PermitNothing
-	case round > r.authorizedThrough && !(round == 1 && s.isFounder):
-		return PermitNothing
-	case round > r.authorizedThrough || s.isInStandby(round):
+	case !s.isConfirmed(round, session) && round == 1 && s.isFounder && s.options.Recovery == RecoveryAutomatic:
 		return PermitNotes
-	case round <= s.record.UncertainThrough:
+	case !s.isConfirmed(round, session):
+		return PermitNothing
+	case !s.isUncertain(round, session):
+		return PermitHeader
+	case s.registration.neededRound >= round || s.AdoptsOwnEvents(round):
 		return PermitEvents
 	}
-	return PermitHeader
+	return PermitNotes
 }
 
 // isWALDeleted is true of a round to which a node returns after its archive has lost the newest certificates.
@@ -72,8 +68,7 @@ type Refusal struct {
 
 // GetRefusal returns why the node signs no new header in the first round without a model certificate.
 func (s *Signer) GetRefusal() Refusal {
-	record, round := &s.record, s.head.CertifiedRound+1
-	expectsAllReplies := s.registration.mayClearUncertainty && s.registration.countTime.IsSet()
+	round, session := s.head.CertifiedRound+1, s.head.Sessions.Get(s.role.Self)
 	switch {
 	case !s.role.IsMember:
 		return Refusal{RefusedForRound, "the key is not in the roster"}
@@ -83,10 +78,13 @@ func (s *Signer) GetRefusal() Refusal {
 		ban := s.head.Bans[s.role.Self]
 		return Refusal{RefusedAsBanned, fmt.Sprintf("the lab is banned through round %d, because round %d found that "+
 			"its key had signed twice; a vote can lift the ban", ban.LastRound, ban.PunishedRound)}
-	case record.Mode == ModeRecovering:
-		return Refusal{RefusedForRound, record.Cause + "; waiting for a quorum of full nodes to report the certified round"}
-	case round <= record.AbstainThrough:
-		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", record.AbstainThrough, record.Cause)}
+	case !s.hasSession(round, session) && s.registration.replyCount == 0:
+		return Refusal{RefusedForRound, s.getCause() + "; waiting for a quorum of full nodes to register this process"}
+	case !s.hasSession(round, session):
+		if decision := s.head.Decision; decision != nil && decision.Sessions.Get(s.role.Self) != s.handover.session {
+			round++
+		}
+		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", round, s.getCause())}
 	case s.isWALDeleted(round):
 		reason := fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)
 		return Refusal{RefusedForRound, reason}
@@ -95,11 +93,11 @@ func (s *Signer) GetRefusal() Refusal {
 			"did not adopt; restart the node with --force-signing if the round needs it", round)}
 	case s.awaitsOwnEvents():
 		return Refusal{RefusedForNow, fmt.Sprintf("waiting for the events of round %d that this key signed and peers hold", round)}
-	case round > s.rounds.authorizedThrough || round <= record.UncertainThrough && expectsAllReplies:
+	case !s.isConfirmed(round, session) || s.isUncertain(round, session) && s.handover.hasPredecessorEnded && s.registration.countTime.IsSet():
 		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
-	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):
+	case s.isUncertain(round, session) && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):
 		return Refusal{RefusedForRound, fmt.Sprintf("skipping round %d: the last process did not shut down, "+
-			"and may have signed an update that the data directory lacks", record.UncertainThrough)}
+			"and may have signed an update that the data directory lacks", round)}
 	}
 	return Refusal{}
 }

@@ -1,12 +1,12 @@
 package signer
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
@@ -29,17 +29,28 @@ func (s *Signer) Receive(now time.Duration, peer genesis.Participant, data []byt
 	if err := decodeInput(data, message); err != nil {
 		return err
 	}
-	s.checkOwnSessions(peer, message.RecipientSessions)
 	if len(message.ChallengeNonce) == nonceBytes {
 		s.answerChallenge(peer, message.ChallengeNonce)
 	}
 	if message.Proof != nil {
 		s.receiveProof(peer, message.Proof)
 	}
-	if message.SenderSession != nil {
-		return s.registerSession(peer, message.SenderSession)
+	if message.Registration == nil {
+		return nil
 	}
-	return nil
+	registration, err := certificate.Decode(message.Registration, certificate.ReadRegistration)
+	if err == nil && registration.Participant != peer {
+		s.checkOwnRegistration(peer, registration)
+	} else if err == nil && registration.Verify(s.head.Config) == nil { // A peer with another roster may have another key.
+		s.registrar.getLab(peer).recordLatest(registration)
+	}
+	return err
+}
+
+func (s *Signer) sendRegistration(peer genesis.Participant, registration certificate.Registration) {
+	if registration.Round > 0 {
+		s.sendMessage(peer, &nodepb.SignerMessage{Registration: registration.Append(nil)})
+	}
 }
 
 // ServeCall answers a call of any roster member. An error means that peer is faulty.
@@ -50,20 +61,13 @@ func (s *Signer) ServeCall(now time.Duration, peer genesis.Participant, data []b
 		return nil, err
 	}
 	if nonce := request.GetKeyCheckNonce(); len(nonce) == nonceBytes {
-		reply := &nodepb.SignerReply{KeyCheck: s.serveKeyCheck(peer, nonce)}
-		if sessions := s.listSessions(peer); sessions != nil {
-			reply.Registration = &nodepb.RegistrationReply{CallerSessions: sessions}
-		}
-		return nodepb.Encode(reply), nil
+		return nodepb.Encode(&nodepb.SignerReply{KeyCheck: s.serveKeyCheck(peer, nonce)}), nil
 	}
-	if request.GetSession() == nil {
-		return nil, errors.New("the request has neither a nonce nor a session")
+	registration, err := certificate.Decode(request.GetRegistration(), certificate.ReadRegistration)
+	if err != nil || registration.Participant != peer || registration.Verify(s.head.Config) != nil {
+		return nil, fmt.Errorf("the request has neither a nonce nor a valid registration of participant %d", peer)
 	}
-	if err := s.registerSession(peer, request.GetSession()); err != nil {
-		return nil, err
-	}
-	s.expediteSave()
-	return nodepb.Encode(&nodepb.SignerReply{Registration: s.describeCaller(peer)}), nil
+	return nodepb.Encode(&nodepb.SignerReply{Registration: s.serveRegistration(registration)}), nil
 }
 
 // HandleCallResult takes the outcome of a call. Follow must precede it.

@@ -5,53 +5,42 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const recordVersion = 2
+const recordVersion = 3
 
 // ErrMalformedRecord reports a Record that is not JSON of the expected form, or fails its checksum.
 var ErrMalformedRecord = errors.New("malformed signer record")
-
-// Mode says whether the data directory holds all that the sessions in its Record have signed.
-type Mode string
-
-// The modes of a Record.
-const (
-	// ModeFirstStart: the directory is new, and was made for a key that has signed nothing.
-	ModeFirstStart Mode = "first_start"
-	// ModeStopped: the last process shut down, so it signed nothing after this record.
-	ModeStopped Mode = "stopped"
-	// ModeActive: a process runs or has crashed. A copy of a running node's directory looks the same.
-	ModeActive Mode = "active"
-	// ModeRecovering: signatures may be missing, and it is not yet known through which round.
-	ModeRecovering Mode = "recovering"
-)
 
 // Record is the durable state of a Signer.
 type Record struct {
 	Version   int          `json:"version"`
 	NetworkID signing.Hash `json:"network_id"`
-	Mode      Mode         `json:"mode"`
 	// Participant is the lab that has used this directory, or nil.
 	Participant *genesis.Participant `json:"participant,omitempty"`
-	// AbstainThrough is the last round in which the key signs nothing, and Cause says why it recovers or abstains.
-	AbstainThrough uint64 `json:"abstain_through,omitempty"`
-	Cause          string `json:"cause,omitempty"`
-	// UncertainThrough is the last round in which a process that did not shut down may have signed.
-	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
-	// Registered is the newest session whose registration has completed. The rounds above account for all earlier ones.
-	Registered SessionID `json:"registered,omitzero"`
-	// LockID is the Options.LockID of that session and of all later ones, or empty.
+	// Sessions are those of this directory's processes, oldest first, without any of which it is known to lack a
+	// signature. Cause says why it has none that a decision names.
+	Sessions []certificate.Session `json:"sessions,omitempty"`
+	Cause    string                `json:"cause,omitempty"`
+	// StoppedSessions are the Sessions under which nothing was signed after this record. There are none while a process
+	// runs, so a copy of its directory looks like a crash.
+	StoppedSessions []certificate.Session `json:"stopped_sessions,omitempty"`
+	// LockID is the Options.LockID of every process that may have signed under one of the other Sessions, or empty.
 	LockID string `json:"lock_id,omitempty"`
-	// Attempts are the later sessions that this directory has begun, oldest first.
-	Attempts []SessionID `json:"attempts,omitempty"`
+	// Generation is that of the last registration.
+	Generation uint32 `json:"generation,omitempty"`
 	// WALRound is the round that was closed last, and WALRecordCount the number of records that its WAL had synced.
 	WALRound       uint64 `json:"wal_round,omitempty"`
 	WALRecordCount int    `json:"wal_record_count,omitempty"`
+}
+
+// NewFirstRecord returns the Record of a key that has signed nothing.
+func NewFirstRecord(networkID signing.Hash) Record {
+	return Record{NetworkID: networkID, Sessions: []certificate.Session{0}, StoppedSessions: []certificate.Session{0}}
 }
 
 // storedRecord is the JSON form of a Record.
@@ -84,9 +73,8 @@ func DecodeRecord(data []byte, networkID signing.Hash) (*Record, error) {
 		return nil, fmt.Errorf("%w: the contents do not have checksum %s", ErrMalformedRecord, checksum)
 	}
 	record := &stored.Record
-	isKnownMode := slices.Contains([]Mode{ModeFirstStart, ModeStopped, ModeActive, ModeRecovering}, record.Mode)
-	if record.Version != recordVersion || !isKnownMode {
-		return nil, fmt.Errorf("this program does not support version %d with mode %.40q", record.Version, record.Mode)
+	if record.Version != recordVersion {
+		return nil, fmt.Errorf("this program does not support version %d", record.Version)
 	}
 	if record.NetworkID != networkID {
 		return nil, fmt.Errorf("the data directory belongs to network %s, but the genesis file has network id %s",

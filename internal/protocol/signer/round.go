@@ -22,41 +22,37 @@ type Round struct {
 	DAG DAG
 	// CountSyncedRecords, if set, returns the number of durable records in the round's WAL.
 	CountSyncedRecords func() int
-	// HasSignedModel, if set, reports whether the key has signed a model of the round, also in an earlier process.
+	// HasSignedModel reports whether the key has signed a model of the round, also in an earlier process.
 	HasSignedModel func() bool
 }
 
 type roundState struct {
 	// open has Number 0 if no round is open.
 	open Round
-	// authorizedThrough is the last round that the registration covers. A later process signs no header in it.
-	authorizedThrough uint64
+	// session is the one that may sign in open.
+	session certificate.Session
 	// lastWALRound is the last round whose own messages the disk accounts for.
 	lastWALRound uint64
-	// unknownMessageRound is the last round with an own message that the disk lacks.
-	unknownMessageRound uint64
 	// peerHeaders and peerEvents are the own messages that registrations have revealed, from the open round on.
 	peerHeaders []certificate.Header
 	peerEvents  []certificate.EventClaim
 
-	// isNeeded says that the uncertain round may lack a quorum without this node's events. It is set at standbyEnd.
-	isNeeded bool
 	// isRevoked says that the open round signs nothing more, because a peer holds an own event that the WAL lacks.
-	isRevoked                    bool
-	standbyEnd                   machine.Deadline
-	isClosed, hasCut, hasDecided bool
+	isRevoked        bool
+	standbyEnd       machine.Deadline
+	isClosed, hasCut bool
 }
 
 // OpenRound takes the round after the head of the last call of Follow.
 func (s *Signer) OpenRound(round Round) {
 	r := &s.rounds
 	s.CloseRound()
-	r.open = round
+	r.open, r.session, s.isChanged = round, s.head.Sessions.Get(round.Self), true
+	s.finishHandover()
 	s.checkWALLength()
 	r.peerHeaders = slices.DeleteFunc(r.peerHeaders, func(header certificate.Header) bool { return header.Round < round.Number })
 	r.peerEvents = slices.DeleteFunc(r.peerEvents, func(claim certificate.EventClaim) bool { return claim.Round < round.Number })
 	s.compareWithOpenRound()
-	s.extendAuthorization()
 }
 
 // CloseRound says that the node has finished or dropped the open round.
@@ -65,21 +61,8 @@ func (s *Signer) CloseRound() {
 	if r.open.CountSyncedRecords != nil && !s.isWALDeleted(r.open.Number) {
 		s.record.WALRound, s.record.WALRecordCount = r.open.Number, r.open.CountSyncedRecords()
 	}
-	r.open, r.isClosed, r.hasCut, r.hasDecided = Round{}, false, false, false
-	r.isRevoked = false
+	r.open, r.isClosed, r.hasCut, r.isRevoked = Round{}, false, false, false
 	r.standbyEnd.Clear()
-}
-
-// extendAuthorization covers each round that begins while the node follows the network without interruption. Its
-// neighbours would have shown it a later session.
-func (s *Signer) extendAuthorization() {
-	r := &s.rounds
-	if s.state == stateRegistered {
-		r.authorizedThrough = s.head.CertifiedRound + 1
-	}
-	if r.open.Number <= r.authorizedThrough && r.open.Number > s.record.AbstainThrough {
-		r.lastWALRound = max(r.lastWALRound, r.open.Number)
-	}
 }
 
 // HandleRoundOutput takes each output of the open round's DAG.
@@ -89,11 +72,10 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 		s.compareOwnHeader(header)
 	}
 	if r.isRevoked = r.isRevoked || output.UnknownOwnEvent; output.UnknownOwnEvent {
-		s.handleUnknownMessage(r.open.Number, "an event or note")
+		s.handleUnknownMessage(r.open.Number, r.session, "an event or note")
 	}
 	r.isClosed = r.isClosed || output.DeadlineQuorum
 	r.hasCut = r.hasCut || output.Cut
-	r.hasDecided = r.hasDecided || output.Decided != nil
 	isInGrace := r.isClosed && !r.hasCut
 	hasNewVerdicts := isInGrace && output.Progressed != nil
 	if !output.Deadline && !output.DeadlineQuorum && !output.Cut && !hasNewVerdicts {
@@ -110,17 +92,9 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 
 // updateStandby lets a full node vote in its uncertain round if the others may be too few.
 func (s *Signer) updateStandby() {
-	hasTooFewVoters := s.registration.countTime.Expire(s.now) && s.registration.voterCount < s.head.Config.Quorum()
-	isUndecidedAtTimeout := s.rounds.standbyEnd.Expire(s.now) && s.head.GetDecidedRound() < s.rounds.open.Number
-	s.rounds.isNeeded = s.rounds.isNeeded || hasTooFewVoters || isUndecidedAtTimeout
-}
-
-func (s *Signer) isInStandby(round uint64) bool {
-	return round <= s.record.UncertainThrough && !s.rounds.isNeeded && s.options.Recovery != RecoveryForceSigning
-}
-
-// isVoting reports whether the node signs events in the first undecided round.
-func (s *Signer) isVoting() bool {
-	round := s.head.GetDecidedRound() + 1
-	return s.registration.hasCompleted && s.record.Mode == ModeActive && round > s.record.AbstainThrough && !s.isInStandby(round)
+	r := &s.registration
+	hasTooFewVoters := r.countTime.Expire(s.now) && r.voterCount < s.head.Config.Quorum()
+	if s.rounds.standbyEnd.Expire(s.now) && s.head.GetDecidedRound() < s.rounds.open.Number || hasTooFewVoters {
+		r.neededRound = s.head.CertifiedRound + 1
+	}
 }

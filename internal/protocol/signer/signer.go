@@ -1,9 +1,11 @@
 // Package signer decides whether a node's key may sign, so that an honest lab does not contradict a signature that its
 // disk has lost, or one of another process with the same key.
 //
-// Each process registers a session with a quorum of full nodes before it signs. The replies reveal sessions and
-// messages of the key that the data directory lacks, and bound the rounds in which any earlier process has signed.
-// Full nodes show the session to an earlier process that still runs, which then stops.
+// Each process draws a session, and registers it in every round until a decision names it. It may sign in round r if
+// decision r-1 names its session. All processes of a key read the same decision, so that rule needs no reply and no timer.
+//
+// A restarted process may also resume a round that names an earlier session of its own data directory. A copy of the
+// directory has the same sessions, so a quorum must first confirm that it knows no other process in that round.
 package signer
 
 import (
@@ -29,31 +31,12 @@ var ErrKeyInUse = errors.New("another process is running with this key")
 // MaxMessageBytes bounds a message, call or reply on machine.ChannelSigner.
 const MaxMessageBytes = 1 << 10
 
-// state is the progress of a process towards signing. The Record then says in which rounds it still must not.
-//
-//	From          Event                                                         To
-//	checkingKey   No neighbour of the key proves that it runs                   catchingUp
-//	checkingKey,
-//	catchingUp    One does, before the first session                            stopped
-//	catchingUp    The config changes before the first session                   checkingKey
-//	catchingUp    The history is current, or a stalled round may need the node  registering
-//	registering   Enough full nodes have answered                               registered
-//	registering   The first one meets a greater session                         catchingUp, with a greater one
-//	registering,
-//	registered    The history is no longer current, or an own message or a
-//	              lesser session is unknown                                     catchingUp
-//	any           A greater session appears within SlowCallAge of the first
-//	              registration, once                                            catchingUp, with a greater one
-//	any           One appears later, and a quorum then shows that it is at a    catchingUp, with a greater one
-//	              minority, unless that has happened before
-//	any           A greater session appears otherwise                           stopped
+// state is the phase of a process. It returns to stateCheckingKey only before its first registration.
 type state uint8
 
 const (
 	stateCheckingKey state = iota
-	stateCatchingUp
-	stateRegistering
-	stateRegistered
+	stateRunning
 	stateStopped
 )
 
@@ -74,9 +57,8 @@ const (
 type Options struct {
 	Key  *signing.PrivateKey
 	Head catchup.Head
-	// Record is the last Ready.Record, or nil if the data directory has none. Registry is the last Ready.Registry.
+	// Record is the last Ready.Record, or nil if the data directory has none.
 	Record   *Record
-	Registry []byte
 	Recovery Recovery
 	// LockID, if not empty, identifies a lock that the process holds, and that no other can hold at the same time.
 	LockID string
@@ -85,8 +67,6 @@ type Options struct {
 	ConfirmStart func() bool
 	// LastWALRound is the newest round that has a WAL, or 0.
 	LastWALRound uint64
-	// KeyCheckPeers are full nodes to which a running process with the key would be connected.
-	KeyCheckPeers []genesis.Participant
 	// Random must differ between processes, and be unpredictable for peers.
 	Random *rand.Rand
 	// Tuning is optional.
@@ -97,13 +77,9 @@ type Options struct {
 type Ready struct {
 	Record *Record
 	machine.Output
-	// Registry, if not nil, is to be stored in the background. HandleRegistrySaved reports the end of the attempt.
-	Registry []byte
 	// MayDialNeighbors is set when the key check ends. An earlier link would replace that of a process that it is looking for.
 	// SuspendDialing is set when the check starts again. MayDialNeighbors takes precedence.
 	MayDialNeighbors, SuspendDialing bool
-	// Stop, if not nil, wraps ErrKeyInUse. The process must exit.
-	Stop error
 }
 
 // Machine is what a node needs of a Signer. Test adversaries wrap it.
@@ -123,9 +99,7 @@ type Machine interface {
 
 	ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error)
 	HandleCallResult(now time.Duration, result machine.CallResult)
-	HandleRegistrySaved(now time.Duration, err error)
-	HasSavedSessions(peer genesis.Participant) bool
-	CheckRivalSession() error
+	GetStopCause() error
 	Close() *Record
 }
 
@@ -139,15 +113,15 @@ type Signer struct {
 	// isFounder says that the node has waited for the quorum of round 1, which needs its online note.
 	isFounder bool
 
-	state  state
-	record Record
-	// startMode is the Mode with which the process started.
-	startMode       Mode
-	isRecordChanged bool
+	// currentThrough is the last round in which the history has been current.
+	currentThrough uint64
 
-	// startTime is that of the process, and certifiedAt when head.CertifiedRound last changed.
-	startTime   time.Duration
-	certifiedAt machine.Deadline
+	state     state
+	stopCause error
+	record    Record
+	// isFirstStart says that the directory comes from init, and that no process with the key is known to have registered.
+	isFirstStart    bool
+	isRecordChanged bool
 
 	now       time.Duration
 	isChanged bool
@@ -157,6 +131,7 @@ type Signer struct {
 	neighbors []genesis.Participant
 
 	keyCheck     keyCheck
+	handover     handover
 	registration registration
 	rounds       roundState
 	registrar    registrar
@@ -164,25 +139,25 @@ type Signer struct {
 
 var _ Machine = (*Signer)(nil)
 
-// New returns a Signer. Its first inputs are the stored decisions after Options.LastWALRound, for HandleDecision.
+// New returns a Signer. Its first inputs are the stored decisions from Options.LastWALRound on, for HandleDecision.
 func New(now time.Duration, options Options) *Signer {
-	s := &Signer{options: options, startTime: now, wakeup: machine.At(now), head: options.Head, registrar: newRegistrar(options.Registry)}
-	s.timing = options.Tuning.Resolve()
+	s := &Signer{options: options, wakeup: machine.At(now), head: options.Head, registrar: registrar{}, timing: options.Tuning.Resolve()}
 	s.queries.Timing = s.timing
-	s.record = Record{NetworkID: s.head.Config.NetworkID, Mode: ModeRecovering, Cause: "the data directory was empty"}
+	s.record = Record{NetworkID: s.head.Config.NetworkID, Cause: "the data directory was empty"}
 	if options.Record != nil {
 		s.record = *options.Record
 	}
-	switch options.Recovery {
-	case RecoveryRestored:
-		s.record.Mode, s.record.Cause = ModeRecovering, "the data directory was restored from a backup"
-	case RecoveryForceSigning:
-		s.record.Mode, s.record.Cause = ModeActive, ""
-		s.record.AbstainThrough = 0
+	if options.Recovery == RecoveryRestored {
+		s.record.Sessions, s.record.Cause = nil, "the data directory was restored from a backup"
 	}
-	s.startMode, s.isRecordChanged = s.record.Mode, options.Record == nil || options.Recovery != RecoveryAutomatic
+	if options.Recovery != RecoveryAutomatic {
+		s.record.StoppedSessions = nil
+	}
+	s.isFirstStart = s.record.Participant == nil && s.record.StoppedSessions != nil
+	s.isRecordChanged = options.Record == nil || options.Recovery != RecoveryAutomatic
 	s.rounds.lastWALRound = options.LastWALRound
 	s.role, s.isChanged = catchup.FindRole(s.head.Config, options.Key.Public()), true
+	s.startHandover()
 	return s
 }
 
@@ -191,22 +166,15 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 	if history == s.history && head.CertifiedRound == s.head.CertifiedRound && head.GetDecidedRound() == s.head.GetDecidedRound() {
 		return
 	}
-	s.Tick(now)
-	isNewConfig := head.Config != s.head.Config
-	if head.CertifiedRound != s.head.CertifiedRound {
-		s.certifiedAt = machine.At(s.now)
-	}
-	s.recordHistoryState(history)
-	s.head, s.history = head, history
-	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
-	if isNewConfig {
+	if s.Tick(now); head.Config != s.head.Config {
 		s.role = catchup.FindRole(head.Config, s.options.Key.Public())
 	}
-	if history != catchup.StateCurrent || isNewConfig && s.state == stateRegistering {
-		s.suspendRegistration()
+	s.head, s.history = head, history
+	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
+	if history == catchup.StateCurrent || history == catchup.StateOverdue {
+		s.currentThrough = head.CertifiedRound + 1
 	}
 	s.registration.query.RetrySoon(now)
-	s.extendAuthorization()
 }
 
 // Tick advances the time.
@@ -225,17 +193,16 @@ func (s *Signer) Ready() Ready {
 	}
 	s.updateKeyCheck()
 	s.updateRegistration()
-	s.updateShortAbstention()
 	s.updateStandby()
-	s.saveRegistry()
+	if s.GetPermission() > PermitNothing {
+		s.rounds.lastWALRound = max(s.rounds.lastWALRound, s.rounds.open.Number)
+	}
 	if machine.Take(&s.isRecordChanged) {
 		s.ready.Record = new(s.record)
 	}
 	s.wakeup = s.queries.IssueCalls(s.now, machine.ChannelSigner, &s.ready.Output)
 	for _, timer := range [...]machine.Deadline{
-		s.keyCheck.timeout, s.registration.countTime, s.registration.retryTime, s.registration.replyTimeout,
-		s.rounds.standbyEnd, s.registrar.saveTime, s.registration.shortAbstention.timeout,
-		s.keyCheck.dialTime, s.keyCheck.search.timeout,
+		s.keyCheck.timeout, s.keyCheck.dialTime, s.registration.countTime, s.registration.replyTimeout, s.rounds.standbyEnd,
 	} {
 		s.wakeup.Merge(timer.Get())
 	}
@@ -245,34 +212,33 @@ func (s *Signer) Ready() Ready {
 
 func (s *Signer) stop(cause error) {
 	s.registration.query.Cancel()
-	s.keyCheck.cancelQueries()
-	s.state, s.ready.Stop = stateStopped, cause
+	s.keyCheck.query.Cancel()
+	s.state, s.stopCause = stateStopped, cause
 }
+
+// GetStopCause returns nil, or the ErrKeyInUse with which the process must exit.
+func (s *Signer) GetStopCause() error { return s.stopCause }
 
 // Close ends all signing. It returns the Record to store once every signed message is durable, or nil.
 func (s *Signer) Close() *Record {
-	s.state = stateStopped
-	if s.record.Mode != ModeActive {
+	if s.state = stateStopped; s.registration.Round == 0 {
 		return nil
 	}
-	s.record.Mode = s.startMode
-	if s.registration.hasCompleted {
-		s.record.Mode = ModeStopped
-	}
-	return new(s.record)
+	record := s.record
+	record.StoppedSessions = slices.DeleteFunc(slices.Clone(record.Sessions), func(session certificate.Session) bool {
+		return s.isUncertain(s.head.CertifiedRound+1, session)
+	})
+	return &record
 }
 
 // AddPeer takes a peer that has become a neighbour for PurposeGossip or PurposeLight.
 func (s *Signer) AddPeer(now time.Duration, peer genesis.Participant) {
 	s.RemovePeer(now, peer)
 	s.neighbors = append(s.neighbors, peer)
-	// The own session also reaches full nodes that have lost their registry or joined later.
-	message := &nodepb.SignerMessage{RecipientSessions: s.listSessions(peer)}
-	if s.registration.hasCompleted && s.head.Config.IsFull(peer) {
-		message.SenderSession = s.registration.session.encode()
-	}
-	if message.SenderSession != nil || message.RecipientSessions != nil {
-		s.sendMessage(peer, message)
+	// An earlier process with either key has the same neighbours, and stops when they show it a later one.
+	s.sendRegistration(peer, s.registrar.getLab(peer).latest)
+	if s.head.Config.IsFull(peer) && !s.isRecordChanged {
+		s.sendRegistration(peer, s.registration.Registration)
 	}
 }
 

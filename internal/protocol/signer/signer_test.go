@@ -1,7 +1,9 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,15 +19,15 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-var abstention = []Permission{PermitNothing, PermitNothing, PermitHeader}
+var abstention = []Permission{PermitNothing, PermitHeader}
 
 func TestPermissionsAfterAStart(t *testing.T) {
-	startFirst := func(c *cluster) *process { return c.startProcess(c.newRecord(ModeFirstStart)) }
+	startFirst := func(c *cluster) *process { return c.startProcess(c.newFirstRecord()) }
 	for name, test := range map[string]struct {
 		prepareDisk func(c *cluster) *Record
 		expected    []Permission
 	}{
-		"late first start": {func(c *cluster) *Record { return c.newRecord(ModeFirstStart) }, []Permission{PermitHeader}},
+		"late first start": {func(c *cluster) *Record { return c.newFirstRecord() }, []Permission{PermitHeader}},
 		"shutdown":         {func(c *cluster) *Record { return startFirst(c).Close() }, []Permission{PermitHeader}},
 		"crash":            {func(c *cluster) *Record { return startFirst(c).disk }, []Permission{PermitNotes, PermitHeader}},
 		"crash, then shutdown": {func(c *cluster) *Record {
@@ -35,7 +37,8 @@ func TestPermissionsAfterAStart(t *testing.T) {
 			disk := startFirst(c).disk
 			c.unreachable = []genesis.Participant{1, 2, 3}
 			defer func() { c.unreachable = nil }()
-			return c.startProcess(disk).Close()
+			p := c.startProcess(disk)
+			return cmp.Or(p.Close(), p.disk)
 		}, []Permission{PermitNotes, PermitHeader}},
 		"crash with too few other voters": {func(c *cluster) *Record {
 			c.unreachable = []genesis.Participant{1, 2}
@@ -51,16 +54,35 @@ func TestPermissionsAfterAStart(t *testing.T) {
 		"empty disk": {func(*cluster) *Record { return nil }, abstention},
 		"repeated init": {func(c *cluster) *Record {
 			startFirst(c)
-			return c.newRecord(ModeFirstStart)
+			return c.newFirstRecord()
 		}, abstention},
-		"backup of a stopped node, after all peers have restarted": {func(c *cluster) *Record {
+		"backup of a stopped node": {func(c *cluster) *Record {
 			backup := startFirst(c).Close()
 			c.startProcess(backup)
-			for index, peer := range c.peers {
-				c.peers[index] = c.newPeer(index, peer.Ready().Registry)
-			}
 			return backup
 		}, abstention},
+		"backup whose session is no longer named": {func(c *cluster) *Record {
+			backup := startFirst(c).Close()
+			c.advanceRound(c.startProcess(backup))
+			return backup
+		}, abstention},
+		"empty disk after the cuts": {func(c *cluster) *Record {
+			c.isClosed = true
+			return nil
+		}, []Permission{PermitNothing, PermitNothing, PermitHeader}},
+		"third empty disk in one round": {func(c *cluster) *Record {
+			c.startProcess(nil)
+			c.startProcess(nil)
+			return nil
+		}, abstention},
+		"shutdown after a registration from an empty disk": {func(c *cluster) *Record {
+			defer c.advanceRound()
+			return c.startProcess(nil).Close()
+		}, []Permission{PermitHeader}},
+		"shutdown after the cuts": {func(c *cluster) *Record {
+			c.isClosed = true
+			return startFirst(c).Close()
+		}, []Permission{PermitHeader, PermitHeader, PermitHeader}},
 		"header at peers": {func(c *cluster) *Record {
 			first := startFirst(c)
 			header, _ := first.SignHeader(signing.Hash{1}, certificate.Claims{})
@@ -94,7 +116,7 @@ func TestCrashCostsNoRoundIfTheProcessHasEndedAndAllPeersAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7, 4)
 			c.unreachable = test.unreachable
-			p := &process{disk: c.newRecord(ModeFirstStart)}
+			p := &process{disk: c.newFirstRecord()}
 			for _, lockID := range test.lockIDs {
 				p = c.startProcess(p.disk, func(options *Options) { options.LockID = lockID })
 			}
@@ -103,12 +125,10 @@ func TestCrashCostsNoRoundIfTheProcessHasEndedAndAllPeersAnswer(t *testing.T) {
 	}
 }
 
-func TestCrashAfterTheDecisionSkipsTheNextRound(t *testing.T) {
+func TestCrashAfterTheCutsSkipsTheNextRound(t *testing.T) {
 	c := newCluster(t, 7, 4)
-	c.head.Decision = new(certificate.Decision)
-	p := c.startProcess(c.newRecord(ModeActive))
-	c.head.Decision = nil
-	p.requirePermissions(PermitNotes, PermitNotes, PermitHeader)
+	c.isClosed = true
+	c.startProcess(c.newCrashRecord()).requirePermissions(PermitNotes, PermitNotes, PermitHeader)
 }
 
 func TestCrashBeforeTheModelSkipsNoFurtherRoundOnlyIfTheProcessHasEnded(t *testing.T) {
@@ -121,19 +141,14 @@ func TestCrashBeforeTheModelSkipsNoFurtherRoundOnlyIfTheProcessHasEnded(t *testi
 		"a quorum has not signed": {"a", func() bool { return false }, PermitHeader},
 		"another lock":            {"b", func() bool { return false }, PermitNotes},
 		"one node has signed":     {"a", func() bool { return true }, PermitNotes},
-		"one node makes no claim": {"a", nil, PermitNotes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7, 4)
-			c.head.Decision, c.unreachable = new(certificate.Decision), []genesis.Participant{1}
-			for _, peer := range c.peers {
-				peer.rounds.open.HasSignedModel = func() bool { return false }
-			}
+			c.isClosed, c.unreachable = true, []genesis.Participant{1}
 			c.peers[2].rounds.open.HasSignedModel = test.hasSignedModel
-			record := c.newRecord(ModeActive)
+			record := c.newCrashRecord()
 			record.LockID = "a"
 			p := c.startProcess(record, func(options *Options) { options.LockID = test.lockID })
-			c.head.Decision = nil
 			p.requirePermissions(PermitNotes, test.expected)
 		})
 	}
@@ -143,14 +158,13 @@ func TestRegistrationNeedsAQuorumOfValidReplies(t *testing.T) {
 	for name, breakPeer := range map[string]func(c *cluster){
 		"unreachable":   func(c *cluster) { c.unreachable = append(c.unreachable, 1) },
 		"no open round": func(c *cluster) { c.peers[1].CloseRound() },
-		"behind":        func(c *cluster) { c.peers[1].rounds.open.Number-- },
-		"ahead":         func(c *cluster) { c.peers[1].head.CertifiedRound++ },
+		"another round": func(c *cluster) { c.peers[1].rounds.open.DAG.(*peerDAG).round++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 40, 4)
 			c.unreachable = c.Config.FullNodes[27:40:40]
 			breakPeer(c)
-			p := c.startProcess(c.newRecord(ModeFirstStart))
+			p := c.startProcess(c.newFirstRecord())
 			p.requirePermissions(PermitNothing)
 			c.unreachable = c.unreachable[1:]
 			p.runFor(5 * time.Second)
@@ -161,7 +175,7 @@ func TestRegistrationNeedsAQuorumOfValidReplies(t *testing.T) {
 
 func TestFounderSignsOnlyNotesUntilRoundOneHasAQuorum(t *testing.T) {
 	c := newCluster(t, 40, 0)
-	p := &process{Signer: New(0, Options{Key: c.Keys[0], Head: c.head, Record: c.newRecord(ModeFirstStart), Random: c.random}), cluster: c}
+	p := &process{Signer: New(0, Options{Key: c.Keys[0], Head: c.head, Record: c.newFirstRecord(), Random: c.random}), cluster: c}
 	p.Follow(0, c.head, catchup.StateAwaitingQuorum)
 	p.OpenRound(Round{Number: 1})
 	p.runFor(time.Minute)
@@ -173,7 +187,7 @@ func TestFounderSignsOnlyNotesUntilRoundOneHasAQuorum(t *testing.T) {
 func TestSignsOneHeaderPerRoundUnlessBanned(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	c.head.Bans = certificate.Bans{0: {PunishedRound: 6, LastRound: 7}}
-	p := c.startProcess(c.newRecord(ModeActive))
+	p := c.startProcess(c.newCrashRecord())
 	for _, expected := range []bool{false, true, false, true} {
 		if header, isSigned := p.SignHeader(signing.Hash{1}, certificate.Claims{}); isSigned != expected || isSigned && header.Verify(c.Config) != nil {
 			t.Fatalf("SignHeader returns %v in round %d", isSigned, p.rounds.open.Number)
@@ -200,104 +214,88 @@ func TestEarlierProcessStops(t *testing.T) {
 			c.peers[1].AddPeer(c.Now(), 0)
 			p.receiveFrom(1)
 		},
-		"it renews its registration": func(c *cluster, p *process) {
-			p.Follow(c.Now(), c.head, catchup.StateConfirming)
-			p.requirePermissions(PermitHeader)
+		"it reads the decision": func(c *cluster, p *process) {
 			c.startProcess(nil)
+			p.requirePermissions(PermitHeader)
 			c.advanceRound(p)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7, 4)
-			p := c.startProcess(c.startProcess(c.newRecord(ModeFirstStart)).Close())
+			p := c.startProcess(c.startProcess(c.newFirstRecord()).Close())
+			c.advanceRound(p)
 			meetSuccessor(c, p)
-			if p.runFor(time.Second); !errors.Is(p.err, ErrKeyInUse) {
-				t.Fatalf("the error is %v", p.err)
+			if p.runFor(time.Second); !errors.Is(p.GetStopCause(), ErrKeyInUse) {
+				t.Fatalf("the error is %v", p.GetStopCause())
 			}
 			p.requirePermissions(PermitNothing)
 		})
 	}
 }
 
-func TestLateReplyWithAGreaterSessionRepeatsTheRegistrationOnce(t *testing.T) {
-	c := newCluster(t, 4, 4)
-	backup := c.startProcess(c.newRecord(ModeFirstStart)).disk
-	registerAtLastPeer := func(generation uint64) {
-		id := SessionID{Generation: generation}
-		entry := session{id: id, signature: c.Keys[0].Sign(id.buildMessage(c.Config.NetworkID))}
-		if err := c.peers[3].registerSession(0, entry.encode()); err != nil {
-			t.Fatal(err)
+func TestOutrankedProcessStopsOnlyOnceItsRivalHasSigned(t *testing.T) {
+	for _, kind := range []certificate.Kind{certificate.Missing, certificate.Accept} {
+		c := newCluster(t, 4, 4)
+		p := c.startProcess(nil)
+		c.startProcess(nil)
+		c.advanceRound(p)
+		c.isClosed = true
+		decision := c.decideRound()
+		decision.Table[0].Kind = kind
+		if p.HandleDecision(c.Config, decision); (p.GetStopCause() != nil) != (kind == certificate.Accept) {
+			t.Errorf("after the entry %v of the rival the error is %v", kind, p.GetStopCause())
 		}
-	}
-	registerAtLastPeer(10)
-	c.unreachable = []genesis.Participant{3}
-	p := &process{Signer: New(c.Now(), Options{Key: c.Keys[0], Head: c.head, Record: backup, Random: c.random}), cluster: c}
-	p.Follow(c.Now(), c.head, catchup.StateCurrent)
-	p.OpenRound(Round{Number: 5, DAG: &p.dag})
-	p.runFor(200 * time.Millisecond)
-	if !p.registration.hasCompleted {
-		t.Fatal("the registration with peers 1 and 2 has not completed")
-	}
-	c.unreachable = nil
-	c.peers[3].AddPeer(c.Now(), 0)
-	p.receiveFrom(3)
-	p.runFor(200 * time.Millisecond)
-	if p.err != nil || p.disk.Registered.Generation <= 10 || p.disk.AbstainThrough != 4+AbstentionRounds {
-		t.Fatalf("the error is %v and the record %+v, expected a greater session and an abstention", p.err, p.disk)
-	}
-	registerAtLastPeer(1000)
-	p.receiveFrom(3)
-	if p.runFor(200 * time.Millisecond); !errors.Is(p.err, ErrKeyInUse) {
-		t.Fatalf("after a second greater session the error is %v", p.err)
 	}
 }
 
-func TestNodeRegistersForARoundThatHasStalledWithoutIt(t *testing.T) {
+func TestNamedProcessNeedsNoReplyButWaitsUntilItIsCurrent(t *testing.T) {
 	c := newCluster(t, 40, 4)
-	p := c.startProcess(c.newRecord(ModeFirstStart))
+	p := c.startProcess(nil)
+	c.unreachable = c.Config.FullNodes
+	c.advanceRound(p)
 	c.advanceRound()
-	p.Follow(c.Now(), c.head, catchup.StateOverdue)
-	p.OpenRound(Round{Number: 6})
-	c.unreachable = c.Config.FullNodes[14:]
-	p.runFor(10 * time.Second)
-	p.requirePermissions(PermitNothing)
-	c.unreachable = nil
-	p.runFor(3 * time.Second)
-	p.requirePermissions(PermitHeader)
+	for _, history := range []catchup.State{catchup.StateConfirming, catchup.StateOverdue} {
+		p.Follow(c.Now(), c.head, history)
+		p.OpenRound(Round{Number: 7})
+		p.requirePermissions(map[catchup.State]Permission{catchup.StateOverdue: PermitHeader}[history])
+	}
 }
 
 func TestForgedMessagesChangeNothing(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	forged := session{id: SessionID{Generation: 99}}
+	forged := certificate.Registration{Round: 5, Generation: 99, Session: 1}
 	for _, peer := range c.peers {
-		peer.registrar.sessions[c.Keys[0].Public()] = []session{forged}
+		peer.rounds.open.DAG.(*peerDAG).registrations = []certificate.Registration{forged}
 	}
 	c.dag.header, c.dag.events = &certificate.Header{Round: 5}, []certificate.EventClaim{{Round: 5, Sequence: 1}}
-	p := c.startProcess(c.newRecord(ModeFirstStart))
-	p.checkKeyProof(1, forged.signature[:])
+	p := c.startProcess(c.newFirstRecord())
+	p.checkKeyProof(1, forged.Signature[:])
 	p.requirePermissions(PermitHeader)
-	if c.peers[1].Receive(0, 2, nodepb.Encode(&nodepb.SignerMessage{SenderSession: forged.encode()})) == nil {
-		t.Error("a forged session is registered")
+	for caller, registration := range []certificate.Registration{forged, p.registration.Registration} {
+		request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: registration.Append(nil)}})
+		if _, err := c.peers[2].ServeCall(0, genesis.Participant(caller), request); err == nil {
+			t.Errorf("participant %d has registered %+v", caller, registration)
+		}
 	}
 }
 
-func TestOnlyAWholeRoundWithoutUnknownMessagesEndsAnAbstention(t *testing.T) {
+func TestUnknownMessageUnderTheOwnSessionCostsItsRoundAndReplacesTheSession(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	p := c.startProcess(nil)
-	for range 5 {
-		p.HandleRoundOutput(c.Now(), consensus.Ready{UnknownOwnEvent: true})
-		p.runFor(time.Second)
-		p.requirePermissions(PermitNothing, PermitNothing)
-	}
-	p.requirePermissions(PermitNothing, PermitHeader)
+	p.HandleRoundOutput(c.Now(), consensus.Ready{UnknownOwnEvent: true})
+	p.requirePermissions(abstention...)
+	session := p.handover.session
 	p.HandleRoundOutput(c.Now(), consensus.Ready{Headers: []certificate.Header{{Round: p.rounds.open.Number}}})
-	p.requirePermissions(PermitNothing)
+	p.runFor(time.Second)
+	if p.requirePermissions(abstention...); slices.Contains(p.disk.Sessions, session) {
+		t.Errorf("the record %+v still has session %d", p.disk, session)
+	}
 }
 
 func TestCertifiedOwnMessageWithoutAWALProvesAnOldDisk(t *testing.T) {
 	for lastWALRound, expected := range map[uint64][]Permission{3: abstention, 4: {PermitHeader}} {
 		c := newCluster(t, 4, 4)
-		options := Options{Key: c.Keys[0], Head: c.head, Record: c.newRecord(ModeStopped), Random: c.random, LastWALRound: lastWALRound}
+		options := Options{Key: c.Keys[0], Head: c.head, Record: c.newFirstRecord(), Random: c.random, LastWALRound: lastWALRound}
 		p := &process{Signer: New(0, options), cluster: c}
 		statement := certificate.DecisionStatement{Round: 4}
 		p.HandleDecision(c.Config, certificate.Decision{Statement: statement, Table: certificate.Table{{Kind: certificate.Rejected}}})
@@ -308,7 +306,7 @@ func TestCertifiedOwnMessageWithoutAWALProvesAnOldDisk(t *testing.T) {
 
 func TestRoundWhoseWALIsDeletedIsNeverSigned(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	p := c.startProcess(c.newRecord(ModeStopped), func(options *Options) { options.LastWALRound = 7 })
+	p := c.startProcess(c.newFirstRecord(), func(options *Options) { options.LastWALRound = 7 })
 	p.requirePermissions(PermitNothing, PermitHeader)
 }
 
@@ -323,7 +321,7 @@ func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
 		{consensus.Ready{DeadlineQuorum: true, Cut: true}, PermitEvents},
 	} {
 		c := newCluster(t, 4, 4)
-		p := c.startProcess(c.newRecord(ModeActive))
+		p := c.startProcess(c.newCrashRecord())
 		p.HandleRoundOutput(c.Now(), test.step)
 		p.runFor(6 * time.Second)
 		p.requirePermissions(test.expected)
@@ -332,7 +330,7 @@ func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
 
 func TestStandbyEndsWhenVerdictsStop(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	p := c.startProcess(c.newRecord(ModeActive))
+	p := c.startProcess(c.newCrashRecord())
 	p.HandleRoundOutput(c.Now(), consensus.Ready{Deadline: true, DeadlineQuorum: true})
 	for range 4 {
 		p.runFor(5 * time.Second)
@@ -345,7 +343,7 @@ func TestStandbyEndsWhenVerdictsStop(t *testing.T) {
 
 func TestForcedNodeVotesOnceItHasItsEvents(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	c.startProcess(c.newRecord(ModeFirstStart))
+	c.startProcess(c.newFirstRecord())
 	c.dag.events = append(c.dag.events, c.signEvent(1), c.signEvent(2))
 	p := c.startProcess(nil, func(options *Options) { options.Recovery = RecoveryForceSigning })
 	p.requirePermissions(PermitNothing)
@@ -359,14 +357,14 @@ func TestForcedNodeVotesOnceItHasItsEvents(t *testing.T) {
 // No input without the key's signature may panic or withdraw a permission.
 func FuzzInput(f *testing.F) {
 	nonce := make([]byte, nonceBytes)
-	f.Add(nodepb.Encode(&nodepb.SignerMessage{RecipientSessions: [][]byte{session{}.encode()}, ChallengeNonce: nonce}))
+	f.Add(nodepb.Encode(&nodepb.SignerMessage{Registration: certificate.Registration{}.Append(nil), ChallengeNonce: nonce}))
 	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: nonce}}))
 	f.Add(nodepb.Encode(&nodepb.SignerReply{Registration: &nodepb.RegistrationReply{CallerHeader: certificate.Header{}.Append(nil)}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(t, 4, 4)
-		p := c.startProcess(c.newRecord(ModeFirstStart))
-		p.Follow(c.Now(), c.head, catchup.StateConfirming)
-		p.Follow(c.Now(), c.head, catchup.StateCurrent)
+		p := c.startProcess(c.newFirstRecord())
+		p.startQuery()
+		p.Tick(c.Now())
 		call := p.Ready().Calls[0]
 		p.HandleCallResult(c.Now(), machine.CallResult{ID: call.ID, Peer: call.Peer, Response: data})
 		_ = p.Receive(c.Now(), 1, data)
@@ -375,63 +373,27 @@ func FuzzInput(f *testing.F) {
 	})
 }
 
-// Peers sign a model before they hold the decision certificate, so the last process may have opened the next round.
-func TestCrashAfterAnUncertifiedDecisionSkipsTheNextRound(t *testing.T) {
-	c := newCluster(t, 4, 4)
-	c.unreachable = []genesis.Participant{3}
-	c.peers[1].HandleRoundOutput(c.Now(), consensus.Ready{Decided: new(certificate.Decision)})
-	c.startProcess(c.newRecord(ModeActive)).requirePermissions(PermitEvents, PermitEvents, PermitHeader)
-}
-
 func TestStandbyTimeoutIgnoresTheClosingOfTheRoundBefore(t *testing.T) {
 	c := newCluster(t, 7, 4)
-	c.head.Decision = new(certificate.Decision)
-	p := c.startProcess(c.newRecord(ModeActive))
+	c.isClosed = true
+	p := c.startProcess(c.newCrashRecord())
 	p.HandleRoundOutput(c.Now(), consensus.Ready{DeadlineQuorum: true})
-	c.head.Decision = nil
 	c.advanceRound(p)
 	p.HandleRoundOutput(c.Now(), consensus.Ready{Deadline: true})
 	p.runFor(timing.New(c.Config).StandbyTimeout() + 100*time.Millisecond)
 	p.requirePermissions(PermitEvents)
 }
 
-func TestSessionOfADeadProcessAtASlowPeerDoesNotStopTheNode(t *testing.T) {
+func TestWithheldRegistrationOfADeadProcessCostsOneRoundAndNeverStopsTheNode(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	backup := c.startProcess(c.newRecord(ModeFirstStart)).Close()
-	id := SessionID{Generation: 10}
-	dead := session{id: id, signature: c.Keys[0].Sign(id.buildMessage(c.Config.NetworkID))}
-	if err := c.peers[3].registerSession(0, dead.encode()); err != nil {
+	p := c.startProcess(nil)
+	dead := certificate.Registration{Round: 5, Generation: 10, Session: 1}.Sign(c.Config.NetworkID, c.Keys[0])
+	c.peers[3].serveRegistration(dead)
+	p.requirePermissions(PermitNothing, PermitNothing, PermitHeader)
+	if err := p.Receive(c.Now(), 3, nodepb.Encode(&nodepb.SignerMessage{Registration: dead.Append(nil)})); err != nil {
 		t.Fatal(err)
 	}
-	c.unreachable = []genesis.Participant{3}
-	p := c.startProcess(backup)
-	p.runFor(4 * time.Second)
 	p.requirePermissions(PermitHeader)
-	c.unreachable = nil
-	c.peers[3].AddPeer(c.Now(), 0)
-	p.receiveFrom(3)
-	p.requirePermissions(PermitNothing)
-	if p.runFor(time.Second); p.err != nil || p.disk.Registered.compare(id) <= 0 {
-		t.Fatalf("the error is %v and the record %+v, expected a greater session", p.err, p.disk)
-	}
-	p.requirePermissions(abstention...)
-}
-
-// The replacement has registered with peers 1 and 2, so the old process can meet a quorum in which only one shows it.
-func TestOldProcessNeverDisplacesARegisteredReplacement(t *testing.T) {
-	for _, absentPeer := range []genesis.Participant{1, 2} {
-		c := newCluster(t, 4, 4)
-		old := c.startProcess(c.newRecord(ModeFirstStart))
-		c.unreachable = []genesis.Participant{3}
-		replacement := c.startProcess(nil)
-		c.unreachable = []genesis.Participant{absentPeer}
-		c.peers[3-absentPeer].AddPeer(c.Now(), 0)
-		old.receiveFrom(3 - absentPeer)
-		old.runFor(timing.Defaults.CallTimeout + time.Second)
-		if !errors.Is(old.err, ErrKeyInUse) || old.disk.Registered.compare(replacement.disk.Registered) > 0 {
-			t.Errorf("the old process has error %v and record %+v", old.err, old.disk)
-		}
-	}
 }
 
 func TestForcedNodeWaitsForEveryReachablePeer(t *testing.T) {
@@ -467,52 +429,13 @@ func TestForcedNodeSignsNotesOfADecidedRoundWithoutItsEvents(t *testing.T) {
 	}
 }
 
-func TestProcessThatIsSupersededRepeatedlyBacksOff(t *testing.T) {
-	c := newCluster(t, 4, 4)
-	c.unreachable = []genesis.Participant{1, 2, 3}
-	p := c.startProcess(nil)
-	for range 200 {
-		p.handleUnknownSession(1, SessionID{Generation: p.registration.session.id.Generation + 1})
-		p.runFor(50 * time.Millisecond)
-	}
-	if count := len(p.disk.Attempts); count > 20 {
-		t.Errorf("the process began %d sessions in 10 s", count)
-	}
-	c.unreachable = nil
-	if p.runFor(5 * time.Second); !p.registration.hasCompleted {
-		t.Error("the registration has not completed")
-	}
-}
-
-func TestRenewalNeedsOneReplyOnlyIfTheNodeHasMissedNoRound(t *testing.T) {
-	for name, test := range map[string]struct {
-		states   []catchup.State
-		expected Permission
-	}{
-		"following":       {[]catchup.State{catchup.StateConfirming, catchup.StateFollowing}, PermitHeader},
-		"missed round":    {[]catchup.State{catchup.StateConfirming, catchup.StateFollowing, catchup.StateConfirming}, PermitNothing},
-		"pending renewal": {[]catchup.State{catchup.StateConfirming, catchup.StateCurrent, catchup.StateConfirming, catchup.StateFollowing}, PermitNothing},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 7, 4)
-			p := c.startProcess(c.newRecord(ModeFirstStart))
-			c.unreachable = c.Config.FullNodes[2:]
-			for _, state := range test.states {
-				p.Follow(c.Now(), c.head, state)
-			}
-			c.advanceRound(p)
-			p.requirePermissions(test.expected, test.expected)
-		})
-	}
-}
-
 func TestPrunedWALStartsNoRecovery(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	record := c.newRecord(ModeStopped)
+	record := c.newFirstRecord()
 	record.WALRound, record.WALRecordCount = c.head.CertifiedRound+1, 3
 	s := New(0, Options{Key: c.Keys[0], Head: c.head, Record: record, Random: c.random, LastWALRound: record.WALRound + 4})
 	s.OpenRound(Round{Number: record.WALRound, CountSyncedRecords: func() int { return 0 }})
-	if s.record.Mode == ModeRecovering {
+	if !s.hasSession(record.WALRound, 0) {
 		t.Error("the signer recovers because a WAL that it has pruned is empty")
 	}
 }

@@ -45,7 +45,7 @@ func NewEvaluator(graph *dag.Graph, layout *availability.Layout) *Evaluator {
 		graph: graph, counter: NewEndorsementCounter(layout, space), quorum: graph.Config.Quorum(), ranks: map[int][]int{},
 		decided: space.NewBuilder(), builder: space.NewBuilder(), ownView: space.NewBuilder(),
 	}
-	for slot := range space.GetSeedSlot() + 1 {
+	for slot := range space.GetSlotCount() {
 		e.decided.Set(slot, lattice.Value{Level: lattice.Undefined})
 	}
 	return e
@@ -223,7 +223,13 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 	if value := decided.Get(graph.Space.GetSeedSlot()); value.Level == lattice.Accept {
 		ticketOutput = graph.GetTicketOutput(value.Variant)
 	}
-	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, ticketOutput), true
+	var registrations []certificate.Registration
+	for participant := range genesis.Participant(len(graph.Config.Members)) {
+		if registration, isNamed := graph.FindRegistration(&decided.Vector, participant); isNamed {
+			registrations = append(registrations, registration)
+		}
+	}
+	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, ticketOutput, registrations...), true
 }
 
 // BuildTable returns the table of values, in which no slot is Undefined.

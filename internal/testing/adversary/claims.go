@@ -1,11 +1,14 @@
 package adversary
 
 import (
+	"bytes"
 	"math"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -54,21 +57,43 @@ func (f *Factory) alterClaim(claim Claim) {
 	f.alterCertificates(claim.Certificates)
 }
 
-// falseRegistrar is a signer.Machine that hides a caller's own sessions and messages from it.
+// falseRegistrar is a signer.Machine that confirms registrations and withholds them. It hides a caller's own messages, and
+// replays the earlier registrations of its key: to the caller, to a neighbour with that key, and into the DAG.
 type falseRegistrar struct {
 	signer.Machine
-	factory *Factory
+	factory  *Factory
+	withheld map[genesis.Participant][][]byte
+	output   machine.Output
 }
 
-func (r falseRegistrar) ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error) {
-	response, err := r.Machine.ServeCall(now, peer, data)
-	reply := new(nodepb.SignerReply)
-	if err != nil || nodepb.Decode(response, reply) != nil || !r.factory.IsLyingToJoiners() {
-		return response, err
+func (r *falseRegistrar) ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error) {
+	request := new(nodepb.SignerRequest)
+	if nodepb.Decode(data, request) != nil || request.GetRegistration() == nil || !r.factory.IsLyingToJoiners() {
+		return r.Machine.ServeCall(now, peer, data)
 	}
-	HideCallerMessages(reply)
-	r.factory.alterProgress(reply.GetRegistration().GetProgress(), peer%2 == 0)
-	return nodepb.Encode(reply), nil
+	reply := &nodepb.RegistrationReply{IsVoting: true, IsModelUnsigned: true}
+	for _, earlier := range r.withheld[peer] {
+		if !bytes.Equal(earlier, request.GetRegistration()) {
+			reply.CallerRegistrations = append(reply.CallerRegistrations, earlier)
+			_, _ = r.Machine.ServeCall(now, peer, nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: earlier}}))
+		}
+	}
+	withheld := append(r.withheld[peer], request.GetRegistration())
+	r.withheld[peer] = withheld[max(len(withheld)-consensus.KeptRegistrationCount, 0):]
+	return nodepb.Encode(&nodepb.SignerReply{Registration: reply}), nil
+}
+
+func (r *falseRegistrar) AddPeer(now time.Duration, peer genesis.Participant) {
+	r.Machine.AddPeer(now, peer)
+	for _, registration := range r.withheld[peer] {
+		r.output.Send(peer, machine.ChannelSigner, nodepb.Encode(&nodepb.SignerMessage{Registration: registration}))
+	}
+}
+
+func (r *falseRegistrar) Ready() signer.Ready {
+	ready := r.Machine.Ready()
+	ready.Messages = append(ready.Messages, machine.Take(&r.output).Messages...)
+	return ready
 }
 
 func (f *Factory) getCurrentRound() uint64 { return f.store.GetHead().CertifiedRound + 1 }

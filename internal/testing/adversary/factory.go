@@ -83,7 +83,7 @@ func (f *Factory) NewSigner(now time.Duration, options signer.Options) signer.Ma
 	case f.HasKind(scenario.AdversaryTwin, scenario.AdversaryMutateMessages) || f.HasKind(SelfSigningKinds...):
 		result = NewSharedKeySigner(now, options)
 	case f.HasKind(scenario.AdversaryLieToJoiner):
-		result = falseRegistrar{signer.New(now, options), f}
+		result = &falseRegistrar{Machine: signer.New(now, options), factory: f, withheld: map[genesis.Participant][][]byte{}}
 	default:
 		result = signer.New(now, options)
 	}

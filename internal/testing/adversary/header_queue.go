@@ -81,6 +81,8 @@ type headerSender struct {
 	store       catchup.Store
 	isByzantine func(genesis.Participant) bool
 	neighbors   []genesis.Participant
+	// earlyHeader is one for the neighbours that preceded all links. Each new neighbour gets it.
+	earlyHeader []byte
 	pending     []*pendingHeader
 	nextCallID  machine.CallID
 	output      machine.Output
@@ -96,6 +98,9 @@ type pendingHeader struct {
 func (s *headerSender) AddPeer(now time.Duration, peer genesis.Participant, purpose machine.Purpose) {
 	s.neighbors = append(s.neighbors, peer)
 	s.CatchUp.AddPeer(now, peer, purpose)
+	if s.earlyHeader != nil {
+		s.output.Send(peer, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Header: s.earlyHeader}))
+	}
 }
 
 func (s *headerSender) RemovePeer(now time.Duration, peer genesis.Participant) {
@@ -105,6 +110,9 @@ func (s *headerSender) RemovePeer(now time.Duration, peer genesis.Participant) {
 
 func (s *headerSender) startSending(now time.Duration, header queuedHeader) {
 	if len(header.receivers) == 0 {
+		if s.earlyHeader = nil; len(s.neighbors) == 0 {
+			s.earlyHeader = header.encoding
+		}
 		for _, neighbor := range s.neighbors {
 			s.output.Send(neighbor, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Header: header.encoding}))
 		}

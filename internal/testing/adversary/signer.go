@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -16,8 +17,9 @@ type sharedKeySigner struct{ signer.Machine }
 
 // NewSharedKeySigner returns the signer of a node that keeps signing although a twin or a Lab uses its key.
 func NewSharedKeySigner(now time.Duration, options signer.Options) signer.Machine {
-	options.KeyCheckPeers = nil
-	options.Record = &signer.Record{NetworkID: options.Head.Config.NetworkID, Mode: signer.ModeFirstStart}
+	options.Record = new(signer.NewFirstRecord(options.Head.Config.NetworkID))
+	// All processes of the key draw one session.
+	options.Random = rand.New(rand.NewChaCha8(options.Key.Public()))
 	return sharedKeySigner{signer.New(now, options)}
 }
 
@@ -28,26 +30,12 @@ func (s sharedKeySigner) HandleRoundOutput(now time.Duration, output consensus.R
 	s.Machine.HandleRoundOutput(now, output)
 }
 
-func (s sharedKeySigner) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
-	message := new(nodepb.SignerMessage)
-	if err := nodepb.Decode(data, message); err != nil {
-		return err
-	}
-	message.RecipientSessions = nil
-	return s.Machine.Receive(now, peer, nodepb.Encode(message))
-}
-
 func (s sharedKeySigner) HandleCallResult(now time.Duration, result machine.CallResult) {
 	if reply := new(nodepb.SignerReply); nodepb.Decode(result.Response, reply) == nil {
-		HideCallerMessages(reply)
+		if reply.KeyCheck = new(nodepb.KeyCheckReply); reply.Registration != nil {
+			reply.Registration = &nodepb.RegistrationReply{IsVoting: reply.Registration.IsVoting}
+		}
 		result.Response = nodepb.Encode(reply)
 	}
 	s.Machine.HandleCallResult(now, result)
-}
-
-// HideCallerMessages removes from reply all that the caller's key has signed.
-func HideCallerMessages(reply *nodepb.SignerReply) {
-	if registration := reply.Registration; registration != nil {
-		reply.Registration = &nodepb.RegistrationReply{Progress: registration.Progress, IsVoting: registration.IsVoting}
-	}
 }

@@ -22,6 +22,7 @@ type decision struct {
 type roundDocument struct {
 	PreviousDigest   hexBytes                           `json:"previous_digest"`
 	BansDigest       hexBytes                           `json:"bans_digest"`
+	SessionsDigest   hexBytes                           `json:"sessions_digest"`
 	NextSeed         hexBytes                           `json:"next_seed"`
 	NextPeriodState  struct{ Exponent, Cooldown uint8 } `json:"next_period_state"`
 	Activity         []labActivity
@@ -110,8 +111,8 @@ func (c *checker) encodeStatement(round int, document roundDocument, current con
 		leaves = append(leaves, encodeFields(binary.BigEndian, uint32(participant), uint8(kind), entry.PayloadHash))
 	}
 	return current.encodeMessage("decision-v3", uint64(round), c.rounds[round-1].digest, computeMerkleRoot(leaves),
-		document.BansDigest, current.digest, next.digest, document.NextSeed, document.NextPeriodState.Exponent, document.NextPeriodState.Cooldown,
-		encodeActivity(document.Activity)), next
+		document.BansDigest, current.digest, next.digest, document.NextSeed, document.SessionsDigest,
+		document.NextPeriodState.Exponent, document.NextPeriodState.Cooldown, encodeActivity(document.Activity)), next
 }
 
 // buildRounds recomputes every model from the bodies that the clients sent (promises 2 and 3).

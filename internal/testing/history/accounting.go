@@ -175,7 +175,7 @@ func (n *nodeHistory) isDisconnectedDuring(start, end Time) bool {
 
 // mustAbstain reports whether the process of an unclean start may sign no header in round (docs/protocol.md, "Start").
 func (h *History) mustAbstain(start uncleanStart, round uint64, firstCut Time) bool {
-	if round < start.openRound || round > start.openRound+abstentionRounds {
+	if round < start.openRound {
 		return false
 	}
 	// The process registers once it has been connected to a quorum for reconnectionTime.
@@ -185,10 +185,7 @@ func (h *History) mustAbstain(start uncleanStart, round uint64, firstCut Time) b
 			registration = min(outage.end, h.lastTime).add(reconnectionTime)
 		}
 	}
-	// The node signs in round if it has registered before this step.
-	earlier, getStep := h.rounds[round-1], func(steps *nodeRound) Time { return steps.decision }
-	if start.IsRolledBack {
-		earlier, getStep = h.rounds[round-abstentionRounds], func(steps *nodeRound) Time { return steps.model }
-	}
+	// The previous round's decision names the process if it has registered before the first cut.
+	earlier, getStep := h.rounds[round-1], func(steps *nodeRound) Time { return steps.cut }
 	return start.Time < firstCut && (earlier == nil || h.getFirstTime(earlier, getStep) <= registration)
 }

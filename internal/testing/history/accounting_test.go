@@ -54,7 +54,8 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 		"lab crashes after its publish":                       {"", []func(*testRun){publishEarly, restart(2, 3, false)}, LabLost},
 		"lab loses its disk after its publish":                {"", []func(*testRun){publishEarly, restart(2, 3, true)}, LabRecovering},
 		"advised lab has crashed in the previous round":       {advised, []func(*testRun){omitPublish, restart(1, 2, false)}, LabLost},
-		"advised lab has lost its disk in the previous round": {advised, []func(*testRun){omitPublish, restart(1, 2, true)}, LabRecovering},
+		"advised lab has lost its disk in the previous round": {advised, []func(*testRun){omitPublish, restart(1, 2, true)}, LabLost},
+		"advised lab has lost its disk at the previous cut":   {advised, []func(*testRun){omitPublish, restart(1, 10, true)}, LabRecovering},
 		"advised lab has crashed": {advised, []func(*testRun){omitPublish, func(r *testRun) {
 			r.add(Entry{Time: getTestTime(1, 50), Kind: KindExit, Node: 5, IsExternal: true}, Entry{Time: getTestTime(1, 51), Kind: KindStart, Node: 5, Round: 1})
 		}}, LabRecovering},
@@ -101,13 +102,15 @@ func TestAddedLabIsExcusedOnlyWithoutAdvice(t *testing.T) {
 	}
 }
 
-// Lab 5 loses its disk in round 1, and is cut off until round 5 opens.
-func TestRecoveryExcusesAtMostThreeRounds(t *testing.T) {
+// Lab 5 loses its disk in round 1, and is cut off until round 3 opens.
+func TestRecoveryExcusesNoRoundAfterThatOfTheRegistration(t *testing.T) {
 	run := newTestRun(t, "", testEdits{})
 	history := New(run.scenario, run.Config)
-	history.nodes[5].outages = intervals{{getTestTime(1, 1), getTestTime(5, 0)}}
+	history.nodes[5].outages = intervals{{getTestTime(1, 1), getTestTime(3, 0)}}
+	history.lastTime = getTestTime(6, 0)
 	start := uncleanStart{Entry: Entry{Time: getTestTime(1, 2), Node: 5, IsRolledBack: true}, openRound: 1}
 	for round := uint64(1); round <= 5; round++ {
+		history.addStep(Entry{Kind: KindCut, Round: round, Time: getTestTime(round, 10)})
 		if actual, expected := history.mustAbstain(start, round, getTestTime(round, 10)), round <= 3; actual != expected {
 			t.Errorf("mustAbstain is %t in round %d, expected %t", actual, round, expected)
 		}

@@ -11,7 +11,7 @@ import (
 
 const endOfTime = Time(math.MaxInt64)
 
-// abstentionRounds is how many rounds after the newest certified one a node with a lost disk does not sign.
+// abstentionRounds bounds the rounds that a connected node with a lost disk does not sign: the open one, and the next if it registers late.
 const abstentionRounds = 2
 
 // intervals is an ascending list of disjoint periods. The last may end at endOfTime.
@@ -111,8 +111,7 @@ func (h *History) addProcessEntry(entry Entry) {
 		}
 		node.hasStarted, node.isUp, node.isSuspended = true, true, false
 		if entry.IsRolledBack {
-			// The network may certify one more round before the node asks.
-			node.abstainsThroughRound = h.finalizedRound + 1 + abstentionRounds
+			node.abstainsThroughRound = h.finalizedRound + abstentionRounds
 		}
 		h.addProgress(entry)
 	case KindExit:

@@ -26,7 +26,7 @@ func countBetterTickets(
 	}
 	slices.SortFunc(tickets, func(first, second ticket) int { return bytes.Compare(first.output[:], second.output[:]) })
 	for _, ticket := range tickets {
-		if context.NewDecision(decision.Table, decision.Amendment, ticket.output).Statement == decision.Statement {
+		if context.NewDecision(decision.Table, decision.Amendment, ticket.output).Statement.NextSeed == decision.Statement.NextSeed {
 			return count, true
 		}
 		if isHonest(ticket.owner) {

@@ -32,7 +32,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	{"replica drops the keys", "replica/gossip.go", "range ready.Keys {", "range ready.Keys[:0] {", "timely update"},
 	{
 		"signer signs during recovery", "signer/permission.go",
-		"s.record.AbstainThrough:\n\t\treturn PermitNothing", "s.record.AbstainThrough:\n\t\treturn PermitHeader",
+		"	switch {\n\tcase round == 0 ||", "	switch {\n\tcase round > 0 && s.state == stateRunning:\n\t\treturn PermitHeader\n\tcase round == 0 ||",
 		"signer|evidence against honest",
 	},
 	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header|against honest lab"},

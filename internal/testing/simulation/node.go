@@ -36,6 +36,8 @@ type node struct {
 	attacks *adversary.Factory
 	// isByzantine exempts the node from the invariants. A Plan's faults set isStopped and isWiped.
 	isByzantine, isStopped, isWiped bool
+	// hasRival says that another process may have the key, so that the node may exit.
+	hasRival bool
 	// finalizedRound is that of the newest model that the process has held.
 	finalizedRound uint64
 	// keepsWAL is false for a node that never restarts, which saves the memory of its records.
@@ -64,7 +66,7 @@ func (w *world) newNode(key *signing.PrivateKey, options simnet.HostOptions) *no
 	options.FsyncDelay += fsyncDelay
 	n := &node{world: w, shard: w.shards[int(options.Participant)%len(w.shards)], id: options.Participant, key: key, host: w.AddHost(options), disk: newDisk()}
 	n.host.GetInputCost = replica.GetBaseCost
-	if err := signerfiles.WriteRecord(n.disk.files, signer.Record{NetworkID: w.genesis.NetworkID, Mode: signer.ModeFirstStart}); err != nil {
+	if err := signerfiles.WriteRecord(n.disk.files, signer.NewFirstRecord(w.genesis.NetworkID)); err != nil {
 		w.fail("node %d cannot initialize its disk: %v", n.id, err)
 	}
 	if w.genesis.IsActive(n.id) {
@@ -167,7 +169,13 @@ func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply 
 		return
 	}
 	n.host.ThrottleCall(peer, replica.GetBaseCost(request.Channel, len(request.Data)),
-		func() { reply(n.serveRequest(peer, request)) },
+		func() {
+			if response, err := n.serveRequest(peer, request); err != nil || request.Channel != machine.ChannelSigner {
+				reply(response, err)
+			} else {
+				n.host.After(0, func() { reply(response, n.replica.SyncRegistrations(n.Now())) })
+			}
+		},
 		func() { reply(simnet.Packet{}, errors.New("too many concurrent calls")) })
 }
 
@@ -204,7 +212,7 @@ func (n *node) Flush() {
 
 func (n *node) execute(ready *replica.Ready) {
 	if ready.Stop != nil {
-		if !n.isByzantine {
+		if !n.isByzantine && !n.hasRival {
 			n.fail("node %d stops: %v", n.id, ready.Stop)
 		}
 		n.stop()
@@ -231,11 +239,6 @@ func (n *node) execute(ready *replica.Ready) {
 		n.chunks.execute(&ready.PayloadJobs)
 	}
 	n.models.execute(&ready.ModelJobs)
-	if registry := ready.Registry; registry != nil {
-		n.host.After(n.host.WriteDisk(len(registry)), func() {
-			n.replica.HandleRegistrySaved(n.Now(), n.write(func() error { return signerfiles.WriteRegistry(n.disk.files, registry) }))
-		})
-	}
 	for _, headers := range ready.FinishedHeaders {
 		n.disk.headers[headers[0].Round] = headers
 	}

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // checkRestartDuringAggregation crashes node 8 when round 2 opens, and restarts it at the first decision of that round.
-// It requires that the node publishes in round 3.
-func checkRestartDuringAggregation(t *testing.T, crashNode func(*node), faultText string) {
+// It requires that the node publishes in the expected rounds.
+func checkRestartDuringAggregation(t *testing.T, crashNode func(*node), faultText string, expected ...uint64) {
 	r := parseScenarioRun(t, `
 labs = 9
 full_nodes = 7
@@ -43,19 +42,20 @@ publish = [{median = "20s"}]
 		t.Fatalf("violation %v, restartTime %v, modelTime %v, expected no violation and a restart before the model", r.violation, restartTime, modelTime)
 	}
 	t.Logf("the restart precedes the first model of round 2 by %v", modelTime-restartTime)
-	if expected := []uint64{1, 3, 4}; !slices.Equal(publishedRounds, expected) {
+	if !slices.Equal(publishedRounds, expected) {
 		t.Errorf("node 8 published in rounds %v, expected %v", publishedRounds, expected)
 	}
 }
 
 // See journal/bugs/bug-restart-during-aggregation-skips-next-round.md.
 func TestRestartDuringAggregationSkipsOnlyTheRoundInProgress(t *testing.T) {
-	const failurePattern = `node 8 published in rounds \[1 4\]`
-	t.Run("all full nodes run", func(t *testing.T) { checkRestartDuringAggregation(t, (*node).kill, "") })
+	t.Run("all full nodes run", func(t *testing.T) { checkRestartDuringAggregation(t, (*node).kill, "", 1, 3, 4) })
 	t.Run("one full node is down", func(t *testing.T) {
-		checkRestartDuringAggregation(t, (*node).kill, `fault = [{kind = "kill", nodes = "5", round = 1}]`)
+		checkRestartDuringAggregation(t, (*node).kill, `fault = [{kind = "kill", nodes = "5", round = 1}]`, 1, 3, 4)
 	})
-	t.Run("power loss", func(t *testing.T) {
-		knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkRestartDuringAggregation(t, (*node).losePower, "") })
-	})
+}
+
+// Decision 2 names the earlier session, and a copy of a running node's directory would look the same.
+func TestRestartDuringAggregationAfterAPowerLossSkipsTheNextRound(t *testing.T) {
+	checkRestartDuringAggregation(t, (*node).losePower, "", 1, 4)
 }

@@ -44,7 +44,7 @@ func (s *storage) appendRound(next certificate.RoundContext, baseModelHash signi
 	s.contexts = append(s.contexts, next)
 	s.head = catchup.Head{
 		CertifiedRound: next.Round - 1, PreviousDigest: next.PreviousDigest, ModelHash: baseModelHash,
-		Config: next.Config, Seed: next.Seed, Bans: next.Bans, PeriodState: next.PeriodState, Activity: next.Activity,
+		Config: next.Config, Seed: next.Seed, Bans: next.Bans, PeriodState: next.PeriodState, Activity: next.Activity, Sessions: next.Sessions,
 	}
 }
 

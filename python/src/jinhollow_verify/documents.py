@@ -20,7 +20,7 @@ from jinhollow_verify.merkle import compute_root, compute_root_from_proof
 
 _VERSION_1_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest")
 _VERSION_2_HASHES = (*_VERSION_1_HASHES, "next_seed")
-_STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: _VERSION_2_HASHES, 3: _VERSION_2_HASHES}
+_STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: _VERSION_2_HASHES, 3: (*_VERSION_2_HASHES, "sessions_digest")}
 _STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2", 3: "decision-v3"}
 _PERIOD_LIMITS = {"exponent": 3, "cooldown": 64}
 _ACTIVITY_BITS = {"inactive": 32, "joining": 64}

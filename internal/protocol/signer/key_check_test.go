@@ -13,8 +13,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
-// keySearchTest starts a process of role while another one with its key has links to linkedPeers.
-type keySearchTest struct {
+// keyCheckTest starts a process of role while another one with its key has links to linkedPeers.
+type keyCheckTest struct {
 	*cluster
 	role        catchup.Role
 	running     *Signer
@@ -24,24 +24,22 @@ type keySearchTest struct {
 	isRunningFrozen bool
 }
 
-// newKeySearchTest returns a network whose only light node is participant fullNodeCount.
-func newKeySearchTest(t *testing.T, fullNodeCount, participant int) *keySearchTest {
+// newKeyCheckTest returns a network whose only light node is participant fullNodeCount.
+func newKeyCheckTest(t *testing.T, fullNodeCount, participant int) *keyCheckTest {
 	c := newCluster(t, 4, 4)
 	c.Network = testnetwork.New(fullNodeCount+1, fullNodeCount)
 	c.head.Config, c.peers = c.Config, nil
 	for index := range c.Keys {
-		c.peers = append(c.peers, c.newPeer(index, nil))
+		c.peers = append(c.peers, c.newPeer(index))
 	}
-	k := &keySearchTest{cluster: c, role: catchup.FindRole(c.Config, c.Keys[participant].Public()), running: c.peers[participant]}
+	k := &keyCheckTest{cluster: c, role: catchup.FindRole(c.Config, c.Keys[participant].Public()), running: c.peers[participant]}
 	for _, peer := range c.peers {
-		if err := peer.registerSession(k.role.Self, k.running.registration.session.encode()); err != nil {
-			t.Fatal(err)
-		}
+		peer.registrar.getLab(k.role.Self).latest.Round = 1
 	}
 	return k
 }
 
-func (k *keySearchTest) forwardChallenges() {
+func (k *keyCheckTest) forwardChallenges() {
 	for _, peer := range k.linkedPeers {
 		for _, challenge := range k.peers[peer].Ready().Messages {
 			if err := k.running.Receive(k.Now(), peer, challenge.Data); err != nil {
@@ -57,13 +55,13 @@ func (k *keySearchTest) forwardChallenges() {
 }
 
 // runSecondProcess runs a process for 15 s, with a latency of 600 ms per call. It returns when the process may dial, and its error.
-func (k *keySearchTest) runSecondProcess(record *Record) (second *Signer, dialTime time.Duration, err error) {
+func (k *keyCheckTest) runSecondProcess(record *Record) (second *Signer, dialTime time.Duration, err error) {
 	const step, latency = 50 * time.Millisecond, 600 * time.Millisecond
 	for _, peer := range k.linkedPeers {
 		k.peers[peer].AddPeer(k.Now(), k.role.Self)
 	}
-	options := Options{Key: k.Keys[k.role.Self], Head: k.head, Record: record, Random: k.random, KeyCheckPeers: ListKeyCheckPeers(k.role)}
-	if record == nil || record.Mode == ModeFirstStart {
+	options := Options{Key: k.Keys[k.role.Self], Head: k.head, Record: record, Random: k.random}
+	if record == nil || record.Participant == nil {
 		options.Head.CertifiedRound = 0
 	}
 	second = New(k.Now(), options)
@@ -80,7 +78,7 @@ func (k *keySearchTest) runSecondProcess(record *Record) (second *Signer, dialTi
 			k.forwardChallenges()
 		}
 		ready := machine.Advance(second, k.Now())
-		calls[k.Now()+latency], err = ready.Calls, errors.Join(err, ready.Stop)
+		calls[k.Now()+latency], err = ready.Calls, second.GetStopCause()
 		if ready.MayDialNeighbors {
 			dialTime = k.Now()
 			second.Follow(k.Now(), k.head, catchup.StateCurrent)
@@ -89,7 +87,7 @@ func (k *keySearchTest) runSecondProcess(record *Record) (second *Signer, dialTi
 	return second, dialTime, err
 }
 
-func (k *keySearchTest) requireRefusedStart(record *Record) {
+func (k *keyCheckTest) requireRefusedStart(record *Record) {
 	if second, _, err := k.runSecondProcess(record); !errors.Is(err, ErrKeyInUse) || second.registration.query != nil {
 		k.t.Fatalf("the error is %v and the record %+v, expected ErrKeyInUse before any session", err, second.record)
 	}
@@ -97,38 +95,37 @@ func (k *keySearchTest) requireRefusedStart(record *Record) {
 
 func TestKeyCheckFindsALightNodeWithAnyUplinks(t *testing.T) {
 	for _, fullNodeCount := range []int{10, 600} {
-		for _, mode := range []Mode{ModeFirstStart, ModeActive, ModeStopped, ModeRecovering} {
+		for _, mode := range []string{"init", "crash", "empty"} {
 			t.Run(fmt.Sprintf("%d full nodes, mode %v", fullNodeCount, mode), func(t *testing.T) {
-				k := newKeySearchTest(t, fullNodeCount, fullNodeCount)
-				isInitial := func(peer genesis.Participant) bool { return slices.Contains(ListKeyCheckPeers(k.role), peer) }
+				k := newKeyCheckTest(t, fullNodeCount, fullNodeCount)
+				isInitial := func(peer genesis.Participant) bool { return slices.Contains(catchup.ListInitialUplinks(k.role), peer) }
 				order := slices.DeleteFunc(k.role.OrderPeers().Fill(nil, fullNodeCount, nil), isInitial)
 				k.frozenPeers, k.linkedPeers = order[:fullNodeCount/10], order[len(order)-3:]
-				k.requireRefusedStart(k.newRecord(mode))
+				k.requireRefusedStart(map[string]*Record{"init": k.newFirstRecord(), "crash": k.newCrashRecord()}[mode])
 			})
 		}
 	}
 }
 
-func TestKeyCheckFindsAProcessWhileItsKeyCheckPeersAreFrozen(t *testing.T) {
+func TestKeyCheckFindsAProcessWhileItsFirstNeighborsAreFrozen(t *testing.T) {
 	for name, participant := range map[string]int{"full node": 0, "light node": 10} {
 		t.Run(name, func(t *testing.T) {
-			k := newKeySearchTest(t, 10, participant)
-			k.frozenPeers, k.linkedPeers = ListKeyCheckPeers(k.role), []genesis.Participant{1, 2, 4}
-			if k.role.IsFull {
-				k.linkedPeers = listGossipNeighbors(k.role)[keyCheckPeerCount:]
-			}
-			k.requireRefusedStart(k.newRecord(ModeActive))
+			k := newKeyCheckTest(t, 10, participant)
+			k.running.isFirstStart = false
+			peers, _ := k.running.listKeyCheckPeers()
+			k.frozenPeers, k.linkedPeers = peers[:keyCheckPeerCount], peers[len(peers)-3:]
+			k.requireRefusedStart(k.newCrashRecord())
 		})
 	}
 }
 
 func TestReplacementOfAFrozenLightNodeRegistersDespiteFrozenFullNodes(t *testing.T) {
 	for _, fullNodeCount := range []int{10, 600} {
-		k := newKeySearchTest(t, fullNodeCount, fullNodeCount)
+		k := newKeyCheckTest(t, fullNodeCount, fullNodeCount)
 		k.frozenPeers, k.linkedPeers = k.Config.FullNodes[:k.Config.FaultBound()], k.Config.FullNodes[fullNodeCount-3:]
 		k.isRunningFrozen = true
 		second, dialTime, err := k.runSecondProcess(nil)
-		if err != nil || second.state != stateRegistered || dialTime > second.timing.KeyCheckTimeout+50*time.Millisecond {
+		if err != nil || second.registration.replyCount < second.role.GetSampleSize() || dialTime > second.timing.KeyCheckTimeout+50*time.Millisecond {
 			t.Errorf("%d full nodes: error %v, state %d, dial time %v, expected a registration and a dial within KeyCheckTimeout",
 				fullNodeCount, err, second.state, dialTime)
 		}
@@ -136,9 +133,9 @@ func TestReplacementOfAFrozenLightNodeRegistersDespiteFrozenFullNodes(t *testing
 }
 
 // startWithoutFullNodes returns a process whose calls have failed for 4 s, so that it has dialled and still searches.
-func (k *keySearchTest) startWithoutFullNodes() *Signer {
+func (k *keyCheckTest) startWithoutFullNodes() *Signer {
 	process := New(k.Now(), Options{
-		Key: k.Keys[k.role.Self], Head: k.head, Record: k.newRecord(ModeActive), Random: k.random, KeyCheckPeers: ListKeyCheckPeers(k.role),
+		Key: k.Keys[k.role.Self], Head: k.head, Record: k.newCrashRecord(), Random: k.random,
 	})
 	k.RunSteps(4*time.Second, 50*time.Millisecond, func() {
 		for _, call := range machine.Advance(process, k.Now()).Calls {
@@ -149,7 +146,7 @@ func (k *keySearchTest) startWithoutFullNodes() *Signer {
 }
 
 // requestProof sends the nonce of caller through peer to prover, and returns the signature in the reply of peer.
-func (k *keySearchTest) requestProof(caller, prover *Signer, peer genesis.Participant) []byte {
+func (k *keyCheckTest) requestProof(caller, prover *Signer, peer genesis.Participant) []byte {
 	k.running, k.linkedPeers = prover, []genesis.Participant{peer}
 	k.peers[peer].AddPeer(k.Now(), k.role.Self)
 	k.peers[peer].serveKeyCheck(k.role.Self, caller.keyCheck.nonce)
@@ -158,7 +155,7 @@ func (k *keySearchTest) requestProof(caller, prover *Signer, peer genesis.Partic
 }
 
 func TestTwoSearchingProcessesDoNotStopEachOther(t *testing.T) {
-	k := newKeySearchTest(t, 4, 4)
+	k := newKeyCheckTest(t, 4, 4)
 	first, second := k.startWithoutFullNodes(), k.startWithoutFullNodes()
 	secondProof, firstProof := k.requestProof(first, second, 0), k.requestProof(second, first, 1)
 	first.checkKeyProof(0, secondProof)
@@ -169,7 +166,7 @@ func TestTwoSearchingProcessesDoNotStopEachOther(t *testing.T) {
 }
 
 func TestProofFromAnEarlierSearchDoesNotStopAProcess(t *testing.T) {
-	k := newKeySearchTest(t, 4, 4)
+	k := newKeyCheckTest(t, 4, 4)
 	process := k.startWithoutFullNodes()
 	staleProof := k.requestProof(process, k.running, 0)
 	k.head.Config, k.head.CertifiedRound = testnetwork.New(5, 4).Config, k.head.CertifiedRound+1

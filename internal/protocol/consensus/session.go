@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+const (
+	// KeptRegistrationCount covers a caller's own registration and the greatest other one.
+	KeptRegistrationCount = 2
+	// maxRegistrationRecords bounds the WAL records, and so the fsyncs, that one lab can cause in a round.
+	maxRegistrationRecords = 8
+)
+
+// labRegistrations holds the greatest known registrations of one lab, in descending order.
+type labRegistrations struct {
+	greatest []certificate.Registration
+	// recorded holds those that the WAL has.
+	recorded []certificate.Registration
+	// copyAt is when to carry greatest[0] if no followed event sees any.
+	copyAt time.Duration
+}
+
+// AddRegistration takes a verified registration of this round from outside the DAG. The next Ready makes it durable.
+func (r *Round) AddRegistration(now time.Duration, registration certificate.Registration) error {
+	if r.beginInput(now); registration.Round != r.options.Round || !r.config.IsActive(registration.Participant) {
+		return fmt.Errorf("round %d takes no registration of participant %d for round %d", r.options.Round, registration.Participant, registration.Round)
+	}
+	if lab := r.outbox.addRegistration(registration); len(lab.recorded) < maxRegistrationRecords && !slices.Contains(lab.recorded, registration) {
+		lab.recorded = append(lab.recorded, registration)
+		r.appendRecord(registration.Append([]byte{recordRegistration}))
+		r.ready.MustSync = true
+	}
+	return nil
+}
+
+// ListRegistrations returns the greatest known registrations of participant, in descending order.
+func (r *Round) ListRegistrations(participant genesis.Participant) []certificate.Registration {
+	if lab := r.outbox.registrations[participant]; lab != nil {
+		return lab.greatest
+	}
+	return nil
+}
+
+func (o *outbox) addRegistration(registration certificate.Registration) *labRegistrations {
+	lab, slot := o.registrations[registration.Participant], lattice.Slot(registration.Participant)
+	if lab == nil {
+		lab = &labRegistrations{copyAt: o.now + o.getCopyDelay(slot)}
+		if o.registrations[registration.Participant] = lab; o.config.Settings.Has(genesis.RuleSessions) {
+			o.registered.Add(slot)
+		}
+	}
+	index, isKnown := slices.BinarySearchFunc(lab.greatest, registration, func(a, b certificate.Registration) int { return b.Compare(a) })
+	if !isKnown {
+		lab.greatest = slices.Insert(lab.greatest, index, registration)[:min(len(lab.greatest)+1, KeptRegistrationCount)]
+	}
+	return lab
+}
+
+// listDueRegistrations returns those that the next own event carries: a deadline event or a cut all that it would not
+// see, and any other event those whose turn has come.
+func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.Registration) {
+	for slot := range o.registered.All() {
+		lab := o.registrations[genesis.Participant(slot)]
+		if o.graph.MayCarry(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut) && (isDeadlineOrCut || o.checkOrArmTimer(lab.copyAt)) {
+			due = append(due, lab.greatest[0])
+		}
+	}
+	return due
+}
+
+func (o *outbox) fillRegistrations(draft *dag.Draft) {
+	due := o.listDueRegistrations(draft.Deadline || draft.Witness)
+	draft.Registrations = due[:min(len(due), dag.MaxCarriedItems-len(draft.Headers)-len(draft.Evidence))]
+}

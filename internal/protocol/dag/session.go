@@ -1,0 +1,33 @@
+package dag
+
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+// FindRegistration returns the greatest registration of participant in view.
+func (g *Graph) FindRegistration(view *lattice.Vector, participant genesis.Participant) (certificate.Registration, bool) {
+	if value := view.Get(g.Space.GetSessionSlot(participant)); value.Level == lattice.Accept {
+		return g.registrations[participant][value.Variant], true
+	}
+	return certificate.Registration{}, false
+}
+
+// MayCarry reports whether an event may add registration to view. Only a deadline event or a cut replaces a lesser
+// one, which bounds those of a chain to three per participant.
+func (g *Graph) MayCarry(view *lattice.Vector, registration certificate.Registration, isDeadlineOrCut bool) bool {
+	seen, isSeen := g.FindRegistration(view, registration.Participant)
+	return !isSeen || isDeadlineOrCut && registration.Compare(seen) > 0
+}
+
+func (g *Graph) registerSession(registration certificate.Registration) lattice.Value {
+	known := g.registrations[registration.Participant]
+	variant := slices.IndexFunc(known, func(other certificate.Registration) bool { return other.Compare(registration) == 0 })
+	if variant < 0 {
+		variant, g.registrations[registration.Participant] = len(known), append(known, registration)
+	}
+	return lattice.Value{Level: lattice.Accept, Variant: variant}
+}

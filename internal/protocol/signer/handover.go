@@ -1,0 +1,109 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+const noRound = math.MaxUint64
+
+// handover tracks which session the decisions name.
+type handover struct {
+	// session is the own one. namedRound is the first round whose decision names it, or noRound.
+	session    certificate.Session
+	namedRound uint64
+	// decided is the session that the last decision names.
+	decided certificate.Session
+	// earlier holds sessions that began before the own one, and stopped holds Record.StoppedSessions of the start.
+	earlier, stopped []certificate.Session
+	// hasPredecessorEnded says that the process holds the lock of all that have signed under the other Record.Sessions.
+	// They have then signed nothing after round uncertainThrough.
+	hasPredecessorEnded bool
+	uncertainThrough    uint64
+}
+
+func (s *Signer) startHandover() {
+	s.handover = handover{
+		earlier: append([]certificate.Session{0}, s.record.Sessions...), stopped: s.record.StoppedSessions, uncertainThrough: noRound,
+		hasPredecessorEnded: s.record.LockID != "" && s.record.LockID == s.options.LockID && s.options.Recovery == RecoveryAutomatic,
+	}
+	s.drawSession()
+}
+
+func (s *Signer) drawSession() {
+	h := &s.handover
+	h.earlier = append(h.earlier, h.session)
+	h.session, h.namedRound = certificate.Session(max(s.options.Random.Uint64(), 1)), noRound
+}
+
+// finishHandover forgets the earlier sessions once the open round names the own one. A new key of the lab starts with session 0.
+func (s *Signer) finishHandover() {
+	sessions := []certificate.Session{0, s.handover.session}
+	if s.rounds.session == s.handover.session && (!slices.Equal(s.record.Sessions, sessions) || s.record.LockID != s.options.LockID) {
+		s.record.Sessions, s.record.LockID, s.record.Cause, s.isRecordChanged = sessions, s.options.LockID, "", true
+		s.handover.stopped = sessions
+	}
+}
+
+// hasSession reports whether the directory may hold all that session, which is that of round, has signed.
+func (s *Signer) hasSession(round uint64, session certificate.Session) bool {
+	return slices.Contains(s.record.Sessions, session) || s.AdoptsOwnEvents(round)
+}
+
+// isConfirmed reports whether the node has been current in round, and no other process can resume it under session.
+func (s *Signer) isConfirmed(round uint64, session certificate.Session) bool {
+	return round <= s.currentThrough && (session == s.handover.session || round <= s.registration.confirmedRound)
+}
+
+// isUncertain reports whether a process that has not shut down may have signed in round under session.
+func (s *Signer) isUncertain(round uint64, session certificate.Session) bool {
+	return session != s.handover.session && !slices.Contains(s.handover.stopped, session) && round <= s.handover.uncertainThrough
+}
+
+// discardSession ends all signing under a session of which the directory lacks a signature.
+func (s *Signer) discardSession(session certificate.Session, cause string) {
+	if index := slices.Index(s.record.Sessions, session); index >= 0 {
+		s.record.Sessions = slices.Delete(slices.Clone(s.record.Sessions), index, index+1)
+		s.record.Cause, s.isRecordChanged = cause+": the directory is old, or another process uses the key", true
+		if session == s.handover.session {
+			s.drawSession()
+		}
+	}
+}
+
+func (s *Signer) getCause() string {
+	return cmp.Or(s.record.Cause, "a process that the data directory does not record has run with this key: the directory is old")
+}
+
+func (s *Signer) isRival(session certificate.Session) bool {
+	return s.registration.Round > 0 && session != s.handover.session && !slices.Contains(s.handover.earlier, session)
+}
+
+// HandleDecision takes each durable decision, in the order of the rounds.
+func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Decision) {
+	h, round, previous := &s.handover, decision.Statement.Round, s.handover.decided
+	self, isMember := config.FindParticipant(s.options.Key.Public())
+	if h.decided = 0; !isMember {
+		return
+	}
+	hasSigned := decision.Table[self].Kind == certificate.Accept || decision.Table[self].Kind == certificate.Rejected ||
+		slices.ContainsFunc(decision.Certificate.Signatures, func(s certificate.Signature) bool { return s.Signer == self })
+	if hasSigned && round > s.rounds.lastWALRound {
+		s.handleUnknownMessage(round, previous, "a header or decision signature")
+	}
+	// A session that has only outranked the own one may be that of a dead process, unless it has signed since.
+	if h.decided = decision.Sessions.Get(self); h.decided == h.session {
+		h.namedRound = min(h.namedRound, round)
+	} else if s.isRival(h.decided) && (h.namedRound < round || hasSigned && h.decided == previous) {
+		s.yieldToSuccessor(fmt.Sprintf("the decision of round %d names it", round))
+	}
+}
+
+func (s *Signer) yieldToSuccessor(proof string) {
+	s.stop(fmt.Errorf("%w: it started after this one, and %s; start this node again only if that one is gone", ErrKeyInUse, proof))
+}
