@@ -18,7 +18,8 @@ const startupConnectTimeout = 10 * time.Second
 const drainQuorumTimeout = 10 * time.Second
 
 // Drain prepares Close: the node takes no further update, and delivers the one that it has signed. A sealed update counts
-// only if its node reveals the key at the closing, so Drain waits until the round has its model. It returns earlier if
+// only if its key is revealed at the closing, so Drain waits until the upload is complete and one of
+// Options.RevealDelegates has the key, or else until the round has its model. It returns earlier if
 // the round stalls or does not start, the node is isolated or ctx ends, and then with ErrUndelivered unless the round is decided.
 func (n *Node) Drain(ctx context.Context) error {
 	n.isDraining.Store(true)
@@ -36,8 +37,16 @@ func (n *Node) Drain(ctx context.Context) error {
 	}
 	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round,
 		"time_to_deadline", initial.TimeToDeadline.Round(time.Second))
-	isOver := func(_ *snapshot, status Status) bool {
-		return status.Round > initial.Round || status.Phase == PhaseStalled
+	for _, delegate := range n.options.RevealDelegates {
+		if !n.chain.GetHead().Config.IsFull(delegate) {
+			n.logger.Warn("reveal_delegates names a participant that is not a full node", "participant", delegate)
+		}
+	}
+	n.postResult(func(l *loop) { l.replica.DelegateKey(n.now()) })
+	hasDelegatedKey := false
+	isOver := func(current *snapshot, status Status) bool {
+		hasDelegatedKey = hasDelegatedKey || current.HasDelegatedKey
+		return hasDelegatedKey || status.Round > initial.Round || status.Phase == PhaseStalled
 	}
 	startup, cancel := context.WithTimeout(ctx, startupConnectTimeout-n.now())
 	defer cancel()
@@ -57,6 +66,10 @@ func (n *Node) Drain(ctx context.Context) error {
 		err = n.waitForSnapshot(ctx, isOverOrIsolated)
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("no quorum within %v: %s", drainQuorumTimeout, n.GetStatus().StallReason)
+	}
+	if hasDelegatedKey {
+		n.logger.Info("the update is uploaded, and a delegate will reveal its key", "round", initial.Round)
+		return nil
 	}
 	status := n.GetStatus()
 	if status.DecidedRound >= initial.Round {

@@ -85,6 +85,7 @@ type openRound struct {
 	// signatureTimeout is when the certificate of a locally decided table is overdue.
 	signatureTimeout machine.Deadline
 	delivery
+	delegation *query
 	// isChangeExpected says that the DAG has decided an amendment.
 	isChangeExpected bool
 }
@@ -207,6 +208,7 @@ func (m *Machine) OpenRound(now time.Duration) {
 func (m *Machine) CloseRound(now time.Duration) {
 	m.advance(now)
 	m.round.readBack.Cancel()
+	m.round.delegation.Cancel()
 	m.closeHeaders()
 	m.round = openRound{}
 	m.neighborhood.isProgressChanged = true

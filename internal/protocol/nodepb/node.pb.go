@@ -475,8 +475,10 @@ func (x *CertificateRequest) GetMaxRounds() uint32 {
 
 // HeaderSubmission holds headers of one round, for the callee's DAG or for comparison with those that it knows.
 type HeaderSubmission struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Headers       [][]byte               `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Headers [][]byte               `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	// The seal key of the first header, which is the caller's. The callee is to reveal it at the closing.
+	Reveal        []byte `protobuf:"bytes,2,opt,name=reveal,proto3" json:"reveal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (*HeaderSubmission) Descriptor() ([]byte, []int) {
 func (x *HeaderSubmission) GetHeaders() [][]byte {
 	if x != nil {
 		return x.Headers
+	}
+	return nil
+}
+
+func (x *HeaderSubmission) GetReveal() []byte {
+	if x != nil {
+		return x.Reveal
 	}
 	return nil
 }
@@ -582,8 +591,10 @@ type Reply struct {
 	Evidence       [][]byte `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	AddressRecords [][]byte `protobuf:"bytes,5,rep,name=address_records,json=addressRecords,proto3" json:"address_records,omitempty"`
 	Recipe         []byte   `protobuf:"bytes,6,opt,name=recipe,proto3" json:"recipe,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The callee has stored the submitted reveal.
+	HoldsKey      bool `protobuf:"varint,7,opt,name=holds_key,json=holdsKey,proto3" json:"holds_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -656,6 +667,13 @@ func (x *Reply) GetRecipe() []byte {
 		return x.Recipe
 	}
 	return nil
+}
+
+func (x *Reply) GetHoldsKey() bool {
+	if x != nil {
+		return x.HoldsKey
+	}
+	return false
 }
 
 // SignerMessage travels between neighbours on the signer channel. Every field is optional.
@@ -1090,13 +1108,14 @@ const file_node_proto_rawDesc = "" +
 	"\x12CertificateRequest\x127\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1b.jinhollow.node.v2.ProgressR\bprogress\x12\x1d\n" +
 	"\n" +
-	"max_rounds\x18\x02 \x01(\rR\tmaxRounds\",\n" +
+	"max_rounds\x18\x02 \x01(\rR\tmaxRounds\"D\n" +
 	"\x10HeaderSubmission\x12\x18\n" +
-	"\aheaders\x18\x01 \x03(\fR\aheaders\"V\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\x12\x16\n" +
+	"\x06reveal\x18\x02 \x01(\fR\x06reveal\"V\n" +
 	"\x0fEvidenceRequest\x12\"\n" +
 	"\fparticipants\x18\x01 \x03(\aR\fparticipants\x12\x1f\n" +
 	"\vlast_rounds\x18\x02 \x03(\x06R\n" +
-	"lastRounds\"\x88\x02\n" +
+	"lastRounds\"\xa5\x02\n" +
 	"\x05Reply\x127\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1b.jinhollow.node.v2.ProgressR\bprogress\x12H\n" +
 	"\fcertificates\x18\x02 \x03(\v2$.jinhollow.node.v2.RoundCertificatesR\fcertificates\x12\x1f\n" +
@@ -1104,7 +1123,8 @@ const file_node_proto_rawDesc = "" +
 	"hadHeaders\x12\x1a\n" +
 	"\bevidence\x18\x04 \x03(\fR\bevidence\x12'\n" +
 	"\x0faddress_records\x18\x05 \x03(\fR\x0eaddressRecords\x12\x16\n" +
-	"\x06recipe\x18\x06 \x01(\fR\x06recipe\"\x8f\x01\n" +
+	"\x06recipe\x18\x06 \x01(\fR\x06recipe\x12\x1b\n" +
+	"\tholds_key\x18\a \x01(\bR\bholdsKey\"\x8f\x01\n" +
 	"\rSignerMessage\x12\"\n" +
 	"\fregistration\x18\x01 \x01(\fR\fregistration\x12'\n" +
 	"\x0fchallenge_nonce\x18\x03 \x01(\fR\x0echallengeNonce\x121\n" +

@@ -32,6 +32,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	}
 	if round != nil && round.transfer != nil {
 		status.UploadProblem = round.transfer.DescribeUploadProblem()
+		snapshot.HasDelegatedKey = r.catchUp.HasDelegatedKey() && round.transfer.IsUploadSettled(r.now)
 	}
 	if round != nil && round.state == stateOpen {
 		status.TimeToDeadline = round.Period()

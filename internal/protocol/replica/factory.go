@@ -43,6 +43,8 @@ type CatchUp interface {
 	ExpectChange(now time.Duration)
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
+	DelegateKey(now time.Duration, delegation catchup.Delegation, delegates []genesis.Participant)
+	HasDelegatedKey() bool
 	Confirm(now time.Duration)
 
 	AddPeer(now time.Duration, peer genesis.Participant, purpose machine.Purpose)

@@ -125,7 +125,11 @@ func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
 	if input.Channel == machine.ChannelSigner {
 		return r.signer.ServeCall(now, input.Peer, input.data)
 	}
-	return nodepb.Encode(r.catchUp.ServeCall(now, input.verified)), nil
+	reply := r.catchUp.ServeCall(now, input.verified)
+	if delegation := input.verified.Delegation; delegation != nil {
+		reply.HoldsKey = r.storeDelegatedKey(*delegation)
+	}
+	return nodepb.Encode(reply), nil
 }
 
 // HandleReply takes the outcome of one of Ready.Calls: reply, or the error of the call or of Reader.ReadReply.

@@ -79,6 +79,7 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	if err := errors.Join(r.round.wal.AppendOwnHeader(header, key.Reveal), r.round.wal.Sync()); !r.checkWrite("write the WAL", number, err) {
 		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
 	}
+	r.round.ownReveal = &key.Reveal
 	r.logger.Info("update published", "round", number, "payload_hash", key.PayloadHash.Short())
 	r.emit(Event{Kind: EventPublish, Round: number, Header: &header})
 	r.releaseHeader(header)

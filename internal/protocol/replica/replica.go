@@ -43,6 +43,8 @@ type Options struct {
 	ConfirmStart func() bool
 	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
 	Bootstrap *genesis.Config
+	// RevealDelegates are the full nodes of DelegateKey.
+	RevealDelegates []genesis.Participant
 	// UnavailableReason is the encoded refusal of a payload that was not delivered.
 	UnavailableReason []byte
 	// Tuning is optional.
@@ -108,6 +110,8 @@ type Replica struct {
 	lastDeadline machine.Deadline
 	// publishedRound is the last closed round with an own header. A disk failure closes a round before its end.
 	publishedRound uint64
+	// isLeaving says that DelegateKey was called.
+	isLeaving bool
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links
@@ -178,6 +182,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
+	r.advanceDelegation()
 	if r.round != nil && r.round.consensus != nil {
 		r.round.consensus.ExpectTick(now, r.nextMaintenance)
 	}

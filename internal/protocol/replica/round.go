@@ -70,7 +70,8 @@ type round struct {
 	// suspended is the last argument of transfer.SetFlooders.
 	suspended []genesis.Participant
 	// closingProof holds the NoteClosed of the first f+1 creators.
-	closingProof gossip.ClosingProof
+	closingProof  gossip.ClosingProof
+	delegatedKeys []delegatedKey
 	// onlineCount full nodes have announced that they sign round 1.
 	onlineCount int
 	// lastHeaderAt is when the last header before the deadline arrived.
@@ -126,7 +127,7 @@ func (r *Replica) openRound() {
 		CountSyncedRecords: countedWAL.getSyncedCount, HasSignedModel: func() bool { return round.hasSignedModel },
 	}
 	if r.roster.IsFull {
-		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(contents.Records)) {
+		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(round.restoreDelegatedKeys(contents.Records))) {
 			r.dropRounds()
 			return
 		}

@@ -32,6 +32,7 @@ type transfer interface {
 	AddProgressNote(now time.Duration, creator genesis.Participant, body []byte)
 	SetFlooders(now time.Duration, flooders []genesis.Participant)
 	HasSlowUplink() bool
+	IsUploadSettled(now time.Duration) bool
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
 	Resume(now time.Duration, key dispersal.Key)

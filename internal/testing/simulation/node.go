@@ -37,7 +37,8 @@ type node struct {
 	// isByzantine exempts the node from the invariants. A Plan's faults set isStopped and isWiped.
 	isByzantine, isStopped, isWiped bool
 	// hasRival says that another process may have the key, so that the node may exit.
-	hasRival bool
+	hasRival        bool
+	revealDelegates []genesis.Participant
 	// finalizedRound is that of the newest model that the process has held.
 	finalizedRound uint64
 	// keepsWAL is false for a node that never restarts, which saves the memory of its records.
@@ -88,7 +89,7 @@ func (n *node) start() {
 		Key: n.key, Storage: n.storage, History: modelHistory{n.storage}, Model: n.models.current,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Factory: n.factory, Cache: &n.cache, Logger: n.newLogger().With("node", n.id),
 		Tuning: n.tunings[n.id], PartialCheckpointRound: n.models.getPartialCheckpointRound(),
-		LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
+		RevealDelegates: n.revealDelegates, LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})
 	if err != nil {
 		n.fail("node %d cannot start: %v", n.id, err)
@@ -116,6 +117,21 @@ func (n *node) stop() {
 		n.replica.Close(n.Now())
 	}
 	n.kill()
+}
+
+// drain stops the process once a delegate has its seal key, or at once if it has no delegate or no update.
+func (n *node) drain() {
+	if n.process == nil || n.revealDelegates == nil || !n.getStatus().Published || n.replica.TakeSnapshot().HasDelegatedKey {
+		n.stop()
+		return
+	}
+	n.host.After(0, func() { n.replica.DelegateKey(n.Now()) })
+	running := n.process
+	n.world.Schedule(publishRetryInterval, func() {
+		if n.process == running {
+			n.drain()
+		}
+	})
 }
 
 func (n *node) losePower() {

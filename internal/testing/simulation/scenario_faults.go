@@ -115,7 +115,7 @@ func (r *scenarioRun) startNodeFault(key faultKey, n *node) (end func()) {
 	case scenario.FaultDiskFull:
 		n.writeError = syscall.ENOSPC
 	case scenario.FaultStop:
-		n.stop()
+		n.drain()
 	case scenario.FaultKill:
 		n.kill()
 	case scenario.FaultPowerLoss:

@@ -43,15 +43,16 @@ func (s *Scenario) HasExternalTrainer(node int) bool {
 
 // NodeSettings is the result of all link and host entries for one node.
 type NodeSettings struct {
-	UploadMbit   float64
-	DownloadMbit float64
-	RoundTrip    time.Duration
-	LossPercent  float64
-	Inbound      bool
-	BBR          bool
-	FsyncDelay   time.Duration
-	ClockOffset  time.Duration
-	Neighbors    []int
+	UploadMbit      float64
+	DownloadMbit    float64
+	RoundTrip       time.Duration
+	LossPercent     float64
+	Inbound         bool
+	BBR             bool
+	FsyncDelay      time.Duration
+	ClockOffset     time.Duration
+	Neighbors       []int
+	RevealDelegates []genesis.Participant
 	// UplinkOwner is the node whose uplink this one uses.
 	UplinkOwner int
 
@@ -82,6 +83,12 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 			settings.Weight, settings.CapacityMbit = cmp.Or(host.Weight, settings.Weight), cmp.Or(host.CapacityMbit, settings.CapacityMbit)
 			overrideValue(&settings.CPUSpeed, host.CPUSpeed)
 			overrideValue(&settings.FalseRefusalRate, host.FalseRefusalRate)
+			if host.RevealDelegates != nil {
+				settings.RevealDelegates = nil
+				for _, delegate := range host.RevealDelegates.ListBelow(s.Labs) {
+					settings.RevealDelegates = append(settings.RevealDelegates, genesis.Participant(delegate))
+				}
+			}
 			if host.Neighbors != nil {
 				settings.Neighbors = host.Neighbors.ListBelow(s.Labs)
 			}

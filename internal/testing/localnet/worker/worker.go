@@ -40,6 +40,9 @@ type Options struct {
 	IsTwin bool
 }
 
+// drainTimeout is below the time after which the launcher kills a node that it has stopped.
+const drainTimeout = 8 * time.Second
+
 type worker struct {
 	Options
 	plan     Plan
@@ -86,7 +89,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	nodeOptions := node.Options{
 		Genesis: w.genesis, Key: w.key, FS: &w.syncTimer, Logger: w.logger,
-		Observer: w.observeEvent,
+		Observer: w.observeEvent, RevealDelegates: w.scenario.GetNodeSettings(w.Node).RevealDelegates,
 	}
 	apiListener, err := w.bindPorts(&nodeOptions)
 	if err != nil {
@@ -134,7 +137,11 @@ func Run(ctx context.Context, options Options) error {
 		case <-ctx.Done():
 		case <-running.Done():
 		}
-		cancel()
+		if cancel(); nodeOptions.RevealDelegates != nil {
+			drainContext, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
+			defer cancelDrain()
+			_ = running.Drain(drainContext) // The table shows whether the update was delivered.
+		}
 		return running.Close()
 	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
