@@ -24,7 +24,7 @@ const (
 	minLightNeighbors           = 4
 	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a primary one needs sourceCount
 	// of its holders as neighbours to arrive as fast as those do. A substitute adds at most maxAddedSources for that.
-	sourceCount, maxAddedSources = 9, 14
+	sourceCount, maxAddedSources = 9, 20
 	// maxTemporaryNeighbors bounds the neighbours beyond the base ones.
 	maxTemporaryNeighbors = 4
 )
@@ -58,15 +58,23 @@ func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self
 	return neighbors
 }
 
-// linkToHolders gives a substitute sourceCount sources of each of stripes, until the round ends.
+// linkToHolders gives a substitute sourceCount sources of each of stripes, in turns. Those of earlier calls stay while there is room.
 func (h *holders) linkToHolders(stripes availability.StripeSet) {
 	m := h.machine
-	neighbors := slices.Concat(m.base, m.sources)
+	var holderLists [][]genesis.Creator
 	for stripe := range (stripes &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
-		holders := slices.DeleteFunc(slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()]), func(creator genesis.Creator) bool { return h.isLagging[creator] })
-		neighbors = appendHolders(neighbors, h.Config, h.Self, holders, sourceCount)
+		holders := slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()])
+		holderLists = append(holderLists, slices.DeleteFunc(holders, func(creator genesis.Creator) bool { return h.isLagging[creator] }))
 	}
-	if sources := neighbors[len(m.base):]; min(len(sources), maxAddedSources) > len(m.sources) {
+	neighbors := slices.Clone(m.base)
+	for count := 1; count <= sourceCount; count++ {
+		for _, holders := range holderLists {
+			neighbors = appendHolders(neighbors, h.Config, h.Self, holders, count)
+		}
+	}
+	needed := neighbors[len(m.base):min(len(neighbors), len(m.base)+maxAddedSources)]
+	if slices.ContainsFunc(needed, func(id genesis.Participant) bool { return !slices.Contains(m.sources, id) }) {
+		sources := append(needed, slices.DeleteFunc(m.sources, func(id genesis.Participant) bool { return slices.Contains(needed, id) })...)
 		m.sources = sources[:min(len(sources), maxAddedSources)]
 		m.requestNeighbors()
 	}
