@@ -19,6 +19,8 @@ import (
 const (
 	// backlogUpdateCount is the number of incomplete updates from which messages are batched for longer.
 	backlogUpdateCount = 32
+	// idleBatchDivisor shortens the batches of a full node without a backlog.
+	idleBatchDivisor = 5
 	// idlePollFactor lengthens the poll interval while no timeout runs.
 	idlePollFactor = 10
 	// stepsPerProcessingDelay bounds the rate of steps on a saturated CPU.
@@ -300,7 +302,10 @@ func (r *Round) HandleConsensus(now time.Duration) {
 // scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval (journal/source-selection.md).
 func (r *Round) scheduleStep(now time.Duration) {
 	interval := r.timing.TransferBatch()
-	if len(r.downloads.queue) >= backlogUpdateCount {
+	if r.downloads.backlog == priorityNone && r.getBatchCount() == 1 {
+		// The link has room for segments whose cost is their bytes, so each hop's delay adds to the transfer.
+		interval = min(interval, r.timing.BatchDelay/idleBatchDivisor)
+	} else if len(r.downloads.queue) >= backlogUpdateCount {
 		interval = r.timing.BatchDelay
 	}
 	// Each step sends a message to most neighbours.

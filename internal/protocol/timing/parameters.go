@@ -111,7 +111,7 @@ var Defaults = Parameters{
 	StallStep: 500 * time.Millisecond,
 	StallLag:  30 * time.Millisecond,
 
-	ChunkQueueDelay:  200 * time.Millisecond,
+	ChunkQueueDelay:  100 * time.Millisecond,
 	RequestQueueTime: 800 * time.Millisecond,
 	GroupDuration:    18 * time.Second,
 	MaxRoundTrip:     300 * time.Millisecond,
