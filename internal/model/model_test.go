@@ -118,7 +118,7 @@ func aggregateWithStandings(rules Rules, updates [][][]byte, standings certifica
 }
 
 func newReferenceRound(rules Rules, step Step, updates [][][]byte) reference.Round {
-	round := reference.Round{StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, Settings: genesis.Settings{
+	round := reference.Round{StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, InactiveWeight: rules.InactiveWeight, Settings: genesis.Settings{
 		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ResultBits: rules.ResultBits, ScaledStep: rules.ScaledStep,
 		OuterRate: step.Rate, OuterMomentum: step.Momentum, Audit: genesis.AuditSettings{BehaviorChecks: !rules.IgnoresScores},
 	}}
@@ -177,6 +177,8 @@ func TestMatchesReference(t *testing.T) {
 			for participant, weight := range rules.Roster {
 				if weight > 0 && random.Float64() > absentShare {
 					updates[participant] = generateRawUpdate(random, rules.Layout, lowCode, highCode)
+				} else if seed%3 == 0 && participant%4 != 0 && participant < memberCount-1 {
+					rules.InactiveWeight += weight
 				}
 			}
 			step := Step{ProtocolVersion: rules.ProtocolVersion, Rate: 2 * random.Float64(), Momentum: 0.99 * random.Float64(), Roster: rules.Roster, ResultBits: rules.ResultBits}

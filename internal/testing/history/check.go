@@ -66,6 +66,7 @@ func (h *History) Check() []Violation {
 		}
 	}
 	c.checkEquivocators()
+	c.checkActivity()
 	c.checkCompletion()
 	c.checkAcceptance()
 	c.checkAnyAcceptance()

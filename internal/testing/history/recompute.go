@@ -54,17 +54,7 @@ func (h *History) collectInput(number uint64, activity *reference.Activity) (inp
 	if round.document == nil || round.document.ModelHash == nil {
 		return input, false, nil
 	}
-	reasons := slices.Repeat([]string{certificate.Missing.String()}, len(config.Members))
-	for _, decision := range round.document.Decisions {
-		reasons[decision.Participant] = decision.Reason
-	}
-	input = activity.ApplyTable(config, availability.GetStripeCount(config), reasons)
-	for participant, expected := range activity.Labs {
-		certified := round.document.Activity.Get(genesis.Participant(participant))
-		if expected != (reference.Lab{IsJoining: certified.IsJoining, IsInactive: certified.IsInactive, MissingRounds: int(certified.MissingRounds)}) {
-			return input, false, fmt.Errorf("the certified activity is %+v, but the tables give %+v", certified, expected)
-		}
-	}
+	input = h.applyTable(activity, number)
 	for _, decision := range round.document.Decisions {
 		if decision.Outcome != certificate.OutcomeAccept || input.Weights[decision.Participant] == 0 {
 			continue
