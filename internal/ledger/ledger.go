@@ -8,6 +8,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
+const joiningNote = "The lab was joining, so its update earned credit without entering the model."
+
 // Entry is one lab's credit for one round.
 type Entry struct {
 	Round uint64 `json:"round"`
@@ -16,7 +18,7 @@ type Entry struct {
 	Name      string            `json:"name"`
 	PublicKey signing.PublicKey `json:"public_key"`
 	Credit    uint64            `json:"credit"`
-	// Reputation is the share of the lab's weight with which an update counted. Note is from DescribeStanding.
+	// Reputation is the share of the lab's weight with which an update counted. Note says why it is lower, or the credit is.
 	Reputation float64 `json:"reputation"`
 	Note       string  `json:"note,omitempty"`
 }
@@ -43,6 +45,9 @@ func ListEntries(config *genesis.Config, document certificate.RoundDocument) []E
 		entries[index] = Entry{
 			Round: document.Round, DecisionEntry: decision, Name: member.Name, PublicKey: member.PublicKey, Credit: ComputeCredit(config, value, standing),
 			Reputation: float64(standing.Reputation) / certificate.FullReputation, Note: DescribeStanding(standing),
+		}
+		if value.Kind == certificate.Accept && document.Activity.Get(decision.Participant).IsJoining {
+			entries[index].Reputation, entries[index].Note = 0, joiningNote
 		}
 	}
 	return entries
