@@ -1,0 +1,44 @@
+# Thresholds that follow the labs
+
+**Problem.** A step needed half of the roster's weight. A vote that added 50 labs to four stopped the model ("accepted 4 of the 27 updates required"), and so did five of nine labs leaving.
+The same total W also sets F, the weight above which some lab is honest, so any lower threshold is also a lower fault bound.
+
+## Joining
+
+| Option | Why not |
+|---|---|
+| Count each lab from its first accept | Faulty labs start first. Two of them outweigh the bound of four founders, although they are far below a third of 54 |
+| `scaled_step` | Still needs 18 of 54 |
+| Admit batches by vote | Needs a quorum of operators for every few labs |
+| **All enter in the first round that could step with all counted** | Chosen. Every threshold is then that of some whole roster, which a seeded test asserts |
+
+A vote that changes an earlier lab's weight admits all at once. Otherwise "remove three of four, add 50" would leave one lab training alone. Keeping the old
+total as a floor would avoid that stop, but a raised weight then has no bound that follows from the assumption. The proposal warns when the labs that publish would no longer suffice.
+
+Joining labs earn credit without being scored, as in any round without a step. Withholding it would make starting early a loss, and then nobody would.
+
+## Inactivity
+
+Only `missing` counts. Faulty holders can influence `rejected`, but a header reaches honest nodes past them: with all three neighbours of a light node faulty, five kinds of
+adversary caused no `missing` entry in 32 simulated rounds each. The default of `min_active_weight` is 1, because any lower value lowers F.
+
+Inactivity starts in the round after the 30th. The aggregate starts before the decision and is kept if the accepts agree, so it must not depend on whether an entry is `missing` or `rejected`.
+
+A round still waits until its deadline for an inactive lab. Closing without it would lock it out whenever the others publish early.
+
+## Where the state is
+
+| Option | Cost |
+|---|---|
+| A digest in the statement and a cache file, as for bans | A write in most rounds, and the ledger could not tell from one document whether the model moved |
+| **The bytes in the statement** | At most one per member, and none while every lab publishes |
+
+## Results
+
+Real nodes, one run each. The models of the last two rows equal the naive implementation's.
+
+| Run | Before | After |
+|---|---|---|
+| 50 labs are added to four and start one by one (virtual time) | No step below 27 labs | Every round steps: with 4 updates up to 26 labs, then with all |
+| `short/joining` | | 7 of 7 rounds step |
+| `operations/departures`: 14 of 20 leave, `min_active_weight = 0.3` | No further step | 30 rounds without a step, then every round |
