@@ -69,6 +69,8 @@ class Case:
     max_first_round_steps: int | None = None
     # The number of a round's steps that a lab takes before it has the previous round's model.
     overlap_steps: int = 0
+    # Each lab repeats its batches, in the same order, after this many steps.
+    epoch_steps: int | None = None
     # Maps a lab index and a round number to whether the lab publishes.
     is_present: Callable[[int, int], bool] = lambda _index, _round: True
     # The model is pretrained on the first text, and the labs train LoRA adapters.
@@ -98,6 +100,8 @@ MATRIX_CASES = {
     "partial_first_round": Case(schedule=lambda rounds: min(1, rounds / 4), max_first_round_steps=2),
     "uneven_steps": Case(step_ratio=16),
     "uneven_data": Case(data_ratio=16),
+    "fixed_batch_order": Case(epoch_steps=3 * SMALL_RECIPE.steps_per_round),
+    "fixed_batch_order_lora": replace(LORA, epoch_steps=2 * SMALL_RECIPE.steps_per_round),
     "overlap": Case(overlap_steps=4),
     "bf16": Case(Llama, dtype=torch.bfloat16),
     "lora": LORA,

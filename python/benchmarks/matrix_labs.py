@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import torch
@@ -100,11 +100,19 @@ class Batches:
         self._sequences = shard.unfold(0, case.recipe.context_length + 1, 1)
         self._generator = torch.Generator().manual_seed(seed)
         self._step_count = 0
+        self._epoch = self._draw_indexes(case.epoch_steps) if case.epoch_steps else None
+
+    def _draw_indexes(self, step_count: int) -> torch.Tensor:
+        shape = (step_count, self._case.recipe.batch_size)
+        return torch.randint(len(self._sequences), shape, generator=self._generator)
 
     def draw_steps(self, step_count: int, *, flips_labels: bool) -> tuple[torch.Tensor, list[float]]:
         """Return the batches and the learning rates of the next `step_count` steps."""
         recipe = self._case.recipe
-        indexes = torch.randint(len(self._sequences), (step_count, recipe.batch_size), generator=self._generator)
+        if self._epoch is None:
+            indexes = self._draw_indexes(step_count)
+        else:
+            indexes = self._epoch[(self._step_count + torch.arange(step_count)) % len(self._epoch)]
         batches = self._sequences[indexes].long()
         if flips_labels:
             batches[..., 1::2] = VOCABULARY_SIZE - 1 - batches[..., 1::2]
@@ -219,7 +227,8 @@ class Labs:
         model = case.build_model(case.recipe).to(device, case.dtype)
         if case.uses_lora:
             assert isinstance(model, Llama)
-            Lab(case, model, Batches(case, self._texts[0].training_tokens, seed)).run_steps(PRETRAINING_STEP_COUNT)
+            batches = Batches(replace(case, epoch_steps=None), self._texts[0].training_tokens, seed)
+            Lab(case, model, batches).run_steps(PRETRAINING_STEP_COUNT)
             model.add_adapters()
         self._step_counts, self.weights = plan_labs(case, lab_count, coalition)
         languages = [
