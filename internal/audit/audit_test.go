@@ -13,7 +13,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
@@ -256,15 +255,17 @@ func TestRepeatIsApprovedOnlyIfItIsUnappliedAndWaivesItsCredit(t *testing.T) {
 	f.runRound(repeats, map[int]Reason{1: ReasonExactReplay, 2: ReasonExactReplay})
 }
 
-// A payload hash of protocol version 1 has no fingerprint. See journal/bugs/bug-version-1-update-paid-again.md.
-func TestReplayOfVersion1IsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, `refusals are map\[\], expected map\[0:exact_replay\]`, func(t *testing.T) {
-		f := newFixture(t, genesis.Trained, 1)
-		f.round = 2
-		submissions := f.encodeUpdates(f.generateUpdates()[0])
-		f.tables[1] = certificate.Table{{Kind: certificate.Accept, PayloadHash: signing.Sum(slices.Concat(submissions[0].pieces...))}}
-		f.runRound(submissions, map[int]Reason{0: ReasonExactReplay})
-	})
+// A payload hash of protocol version 1 has no fingerprint, and that release kept nothing else that identifies the values.
+func TestUpdateOfVersion1IsAcceptedAtMostOnceMore(t *testing.T) {
+	f := newFixture(t, genesis.Trained, 1)
+	f.round = 2
+	values := f.generateUpdates()[0]
+	f.tables[1] = certificate.Table{{Kind: certificate.Accept, PayloadHash: signing.Sum(slices.Concat(f.encodeUpdates(values)[0].pieces...))}}
+	f.runRound(f.encodeUpdates(values), nil)
+	for range 2 {
+		f.runRound(f.encodeUpdates(values, values), map[int]Reason{0: ReasonExactReplay, 1: ReasonExactReplay})
+		f.restartAuditor()
+	}
 }
 
 func TestIntegerSetMatchesMap(t *testing.T) {
