@@ -5,25 +5,17 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 // An update's anomaly is the evidence, in the signatures and sketches of certified aggregates, that it is no result of training. Every lab
 // computes the same value, so false scores cannot move it. It is at least -1, and a sum of 2 over the rounds stops a lab's
 // credit. journal/reputation.md has the measurements behind each constant.
 const (
-	// HistoryCycles is the number of a fragment's earlier rounds in which a Scorer looks for the source of a replay.
+	// HistoryCycles is the number of a fragment's earlier rounds in which ComputeAnomalies looks for the source of a replay.
 	HistoryCycles = 8
-	// peerCount is the number of labs, drawn by weight, with which each is compared.
-	peerCount = 48
-	// driftCycles is the lag at which honest updates are at least 1.26 times as far apart as consecutive ones.
-	driftCycles = 3
 	// maxSteadyRatio bounds the getChangeRatio of a lab with other data.
 	maxSteadyRatio = 0.8
-	// minSignatureBits is the size below which chance resembles every pattern.
-	minSignatureBits = 512
 
 	// Noise of a tenth of an update's norm changes up to 4.5% of its signs. Honest adapters have changed 6%.
 	maxReplayDistance = 0.06
@@ -35,179 +27,36 @@ const (
 	maxAnomaly = 4
 )
 
-// change compares a lab's update with its previous one of the same fragment.
-type change struct {
-	participant, weight int
-	current, previous   signature
-	// distance is the share of the signs that differ between the two.
-	distance float64
-	// drift is the distance to the update of driftCycles ago, as a multiple of distance. It is 0 without that update.
-	drift float64
-	// agreement is the median cosine of the update to the peers' updates, averaged with that of the previous ones.
-	// spread is the median deviation of those cosines, and response the median cosine of the change to the peers' changes.
-	agreement, spread, response float64
-	// signal is the mean square of the latter cosines, in multiples of that of independent noise.
-	signal float64
-	// peerDistance is the distance of the update to the nearest peer's.
-	peerDistance float64
-	// currentAgreement is agreement without the previous updates. hiddenOpposition is how far the sketches fall short of it, or 0.
-	currentAgreement, hiddenOpposition float64
+// Anomalies holds what the aggregates show of one round's updates. The zero value is empty. It is immutable.
+type Anomalies struct {
+	scores []byte
+	// steadiness has, for each lab with an earlier update, a value from 0 for a lab like most to 1 for one with other data.
+	steadiness map[int]float64
 }
 
-// comparison holds the changes of one round, and the values that the typical lab has.
-type comparison struct {
-	changes []*change
-	// newLabs have no update in history, so only their participant and current are set.
-	newLabs []*change
-	// history holds the earlier rounds that are comparable, newest first.
-	history  []Signatures
-	bitCount float64
-	typical  change
+// GetScores returns the codec.Trailer.Scores of a lab that measures nothing itself.
+func (a Anomalies) GetScores() []byte { return slices.Clone(a.scores) }
+
+func (a Anomalies) putScore(lab *change, anomaly float64) {
+	a.scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
 }
 
-// ComputeAnomalyScores returns the codec.Trailer.Scores of a lab that measures nothing itself. rounds is as the signatures of NewScorer,
-// and sketches are those of rounds[0].
-func ComputeAnomalyScores(sketches Sketches, rounds []Signatures) []byte {
+// ComputeAnomalies takes the sketches of a round. rounds holds its signatures and those of its fragment's earlier rounds, newest first.
+func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 	if len(rounds) == 0 {
-		return nil
+		return Anomalies{}
 	}
-	scores, c := make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), compareSignatures(rounds)
-	c.putAnomalies(scores, sketches)
-	return scores
-}
-
-func compareSignatures(rounds []Signatures) (c comparison) {
-	if len(rounds) == 0 {
-		return c
+	a, c := Anomalies{make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), map[int]float64{}}, compareSignatures(rounds)
+	if len(c.changes) == 0 {
+		return a
 	}
-	current := rounds[0]
-	c.bitCount = float64(current.bitCount)
-	c.history = slices.DeleteFunc(slices.Clone(rounds[1:]), func(round Signatures) bool { return round.signatureShape != current.signatureShape })
-	for participant, signs := range current.labs {
-		// A lab that has missed a round is compared with its last update.
-		index := slices.IndexFunc(c.history, func(round Signatures) bool { return round.getSignature(participant) != nil })
-		switch {
-		case signs == nil || current.roster[participant] == 0 || current.bitCount < minSignatureBits:
-		case index < 0:
-			c.newLabs = append(c.newLabs, &change{participant: participant, current: signs})
-		default:
-			previous := c.history[index].getSignature(participant)
-			c.changes = append(c.changes, &change{
-				participant: participant, weight: current.roster[participant], current: signs, previous: previous, distance: c.computeDistance(signs, previous, 1),
-			})
-		}
-	}
-	if len(c.changes) < certificate.MinFullStepUpdates {
-		return comparison{}
-	}
-	peers := c.drawPeers()
-	for _, lab := range c.changes {
-		c.compareWithPeers(lab, peers)
-		if len(c.history) >= driftCycles && lab.distance > 0 {
-			if earlier := c.history[driftCycles-1].getSignature(lab.participant); earlier != nil && !slices.Equal(earlier, lab.previous) {
-				lab.drift = c.computeDistance(lab.current, earlier, 1) / lab.distance
-			}
-		}
-	}
-	// Attackers lower the last four in the honest labs too, so their upper terciles are typical.
-	c.typical = change{
-		distance:     c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
-		peerDistance: c.findQuantile(1, 2, func(lab *change) float64 { return lab.peerDistance }),
-		spread:       c.findQuantile(1, 2, func(lab *change) float64 { return lab.spread }),
-		drift:        c.findQuantile(2, 3, func(lab *change) float64 { return lab.drift }),
-		agreement:    c.findQuantile(2, 3, func(lab *change) float64 { return lab.agreement }),
-		response:     c.findQuantile(2, 3, func(lab *change) float64 { return lab.response }),
-		signal:       c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
-	}
-	return c
-}
-
-// computeDistance returns the share of the signs that differ, or any value above limit.
-func (c *comparison) computeDistance(first, second signature, limit float64) float64 {
-	return float64(first.countDifferences(second, int(limit*c.bitCount))) / c.bitCount
-}
-
-func (c *comparison) findQuantile(numerator, denominator int, getValue func(*change) float64) float64 {
-	var values []float64
-	var weights []int
-	for _, lab := range c.changes {
-		values, weights = append(values, getValue(lab)), append(weights, lab.weight)
-	}
-	return weighted.Sort(values, weights).Select(weighted.Sum(weights) * numerator / denominator)
-}
-
-// peer is a lab with the number of the peerCount draws that chose it.
-type peer struct {
-	*change
-	drawCount int
-}
-
-// drawPeers samples at equal intervals of the weight, from an offset that depends on every update.
-func (c *comparison) drawPeers() (peers []peer) {
-	var totalWeight int
-	var seed uint64
-	for _, lab := range c.changes {
-		totalWeight, seed = totalWeight+lab.weight, seed+lab.current[0]
-	}
-	position := int(seed % uint64(totalWeight))
-	for _, lab := range c.changes {
-		if position += peerCount * lab.weight; position >= totalWeight {
-			peers, position = append(peers, peer{lab, position / totalWeight}), position%totalWeight
-		}
-	}
-	return peers
-}
-
-func (c *comparison) compareWithPeers(lab *change, peers []peer) {
-	// No single peer gives a lab a signal.
-	const maxSignal = 9
-	var agreements, previousAgreements, responses []float64
-	var drawCounts []int
-	lab.peerDistance = 1
-	for _, other := range peers {
-		if other.change == lab {
-			continue
-		}
-		distance, previousDistance, response := c.computeDistance(lab.current, other.current, 1), c.computeDistance(lab.previous, other.previous, 1), 0.0
-		if lab.distance*other.distance > 0 {
-			product := c.computeDistance(lab.current, other.previous, 1) + c.computeDistance(lab.previous, other.current, 1) - previousDistance - distance
-			response = product / 2 / math.Sqrt(lab.distance*other.distance)
-		}
-		agreements, previousAgreements = append(agreements, 1-2*distance), append(previousAgreements, 1-2*previousDistance)
-		responses, drawCounts = append(responses, response), append(drawCounts, other.drawCount)
-		lab.signal += float64(other.drawCount) * min(response*response*c.bitCount, maxSignal)
-		lab.peerDistance = min(lab.peerDistance, distance)
-	}
-	drawCount := weighted.Sum(drawCounts)
-	if drawCount == 0 {
-		return
-	}
-	findMedian := func(values []float64) float64 { return weighted.Sort(values, drawCounts).Select(drawCount / 2) }
-	agreement := findMedian(agreements)
-	lab.currentAgreement = agreement
-	for index, value := range agreements {
-		agreements[index] = math.Abs(value - agreement)
-	}
-	lab.agreement, lab.spread = (agreement+findMedian(previousAgreements))/2, findMedian(agreements)
-	lab.response, lab.signal = findMedian(responses), lab.signal/float64(drawCount)
-}
-
-// getNoise returns the deviation of the cosine of two independent signatures.
-func (c *comparison) getNoise() float64 { return 1 / math.Sqrt(c.bitCount) }
-
-// getChangeRatio is about 1 for a lab like most. One with other data pulls in a steady direction, and has at most 0.75.
-func (c *comparison) getChangeRatio(lab *change) float64 {
-	return lab.distance / max(c.typical.distance, 1/c.bitCount)
-}
-
-func (c *comparison) putAnomalies(scores []byte, sketches Sketches) {
 	c.compareSketches(sketches)
-	putAnomaly := func(lab *change, anomaly float64) {
-		scores[codec.ScoreKindCount*lab.participant+int(codec.Anomaly)] = byte(encodeScore(anomaly))
-	}
+	c.compareWithSources()
 	for _, lab := range c.newLabs {
-		putAnomaly(lab, c.measureReplay(lab))
+		a.putScore(lab, c.measureReplay(lab))
 	}
+	// Where the labs have no common response, being unlike the others is no evidence.
+	maxUnlikeness := max(3*(c.typical.response/c.getChanceResponse(&c.typical)-0.35), -0.6)
 	getPrevious := sync.OnceValue(func() comparison { return compareSignatures(c.history) })
 	for index, lab := range c.changes {
 		noise := c.measureNoise(lab)
@@ -218,29 +67,26 @@ func (c *comparison) putAnomalies(scores []byte, sketches Sketches) {
 				noise = min(noise, 2*previous.measureNoise(previous.changes[index]))
 			}
 		}
-		putAnomaly(lab, max(c.measureOpposition(lab), c.measureHiddenOpposition(lab), noise, c.measureReplay(lab), c.measureCopy(index)))
+		unlikeness := min(max(c.measureInversion(lab), c.measureHiddenOpposition(lab), noise), maxUnlikeness)
+		a.putScore(lab, max(unlikeness, c.measureReplay(lab), c.measureCopy(index), c.measureReuse(lab)))
+		a.steadiness[lab.participant] = clamp(5*(1-c.getChangeRatio(lab)), 0, 1)
 	}
+	return a
 }
 
-// getPeerShare is below 1 where so few labs are compared that a statistic over them is much noisier.
-func (c *comparison) getPeerShare() float64 { return min(float64(len(c.changes)-1)/9, 1) }
-
-// getOppositionUnit returns the magnitude of the typical agreement, or what chance gives if that is more. The noise of a tiny model
-// has a low rank, so its labs oppose each other strongly by chance.
-func (c *comparison) getOppositionUnit() float64 {
-	return max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.5*c.typical.spread)/math.Sqrt(c.getPeerShare()))
+// measureInversion finds an update that responds to the model's steps in the opposite way to most others, as a flipped one does.
+// Training on other data may oppose them, but responds in the same way or not measurably.
+func (c *comparison) measureInversion(lab *change) float64 {
+	inversion := -max(lab.response, lab.innovationResponse) / max(c.typical.response, c.getChanceResponse(lab))
+	return clamp(3*(inversion-0.2), -0.6, 1.5)
 }
 
-// measureOpposition finds an update that opposes most others, but not as other data does: it is not steady, or it responds
-// to the model's steps in the opposite way. That is a flipped update, or the negation of earlier ones.
-func (c *comparison) measureOpposition(lab *change) float64 {
-	const recovery = 0.4
-	opposition := (min(c.typical.agreement, 0) - lab.agreement) / c.getOppositionUnit()
-	inversion := -lab.response / max(c.typical.response, 2*c.getNoise())
-	// A lab that takes more steps than most is less steady too. Late in training it opposes the others a little, as they correct its steps.
-	unsteadiness := clamp(3*(c.getChangeRatio(lab)-0.65), -1, clamp(3*(opposition-0.37), 0.45, 1))
-	evidence := min(1.5*clamp(inversion, -0.2, 1)+unsteadiness, 1.5)
-	return clamp(2*(opposition-0.2), 0, 1)*(evidence+recovery) - recovery
+// getChanceResponse returns about four deviations of the response of a lab that has none. The noise of a tiny model has a low rank,
+// so its labs' changes correlate strongly by chance.
+func (c *comparison) getChanceResponse(lab *change) float64 {
+	// Where few signs change, those are the same few in all labs.
+	noise := 1 / math.Sqrt(max(2*lab.distance*c.bitCount, 1))
+	return max(1.7*noise, 1.5*c.typical.responseSpread) / math.Sqrt(c.getPeerShare())
 }
 
 // measureNoise finds an update that changes by noise alone, where those of the other labs have a signal. A steady lab may have too
@@ -248,11 +94,13 @@ func (c *comparison) measureOpposition(lab *change) float64 {
 func (c *comparison) measureNoise(lab *change) float64 {
 	ratio := c.getChangeRatio(lab)
 	minSignal := min(c.typical.signal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(c.typical.signal-2, 0, 1)
-	limit := 5 * (ratio - maxSteadyRatio)
+	// A weak response shows sooner in the median over the peers than in their squares.
+	minResponse := max(0.7*c.getNoise(), c.typical.response/8)
+	anomaly := min(minSignal-lab.signal, 2*(minResponse-lab.response)/c.getNoise(), 5*(ratio-maxSteadyRatio))
 	if lab.drift > 0 {
-		limit = max(limit, 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05)))
+		anomaly = max(anomaly, min(minSignal-min(lab.signal, lab.stepSignal), 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05))))
 	}
-	anomaly := clamp(min(minSignal-lab.signal, limit), -1, 1)
+	anomaly = clamp(anomaly, -1, 1)
 	return min(anomaly, anomaly*c.getPeerShare())
 }
 

@@ -98,7 +98,7 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 			labs, common := make([]updateParts, labCount), generate()
 			for round := range roundCount {
 				var vectors [][]float32
-				response, scores := generate(), ComputeAnomalyScores(n.sketches, n.signatures)
+				response, scores := generate(), ComputeAnomalies(n.sketches, n.signatures).GetScores()
 				for lab := range labs {
 					p, getUpdate := &labs[lab], updateParts.train
 					p.momentum = p.noise
@@ -152,15 +152,15 @@ func TestFirstUpdateOfALabCanBeAReplay(t *testing.T) {
 	}
 	n.runRound(vectors[:4], func(int) []byte { return nil })
 	n.runRound(append(vectors[4:], vectors[0]), func(int) []byte { return nil })
-	if score := Score(ComputeAnomalyScores(n.sketches, n.signatures)[4*codec.ScoreKindCount+int(codec.Anomaly)]); score != encodeScore(maxAnomaly) {
+	if score := Score(ComputeAnomalies(n.sketches, n.signatures).GetScores()[4*codec.ScoreKindCount+int(codec.Anomaly)]); score != encodeScore(maxAnomaly) {
 		t.Errorf("the anomaly of the new lab is %d, expected %d", score, encodeScore(maxAnomaly))
 	}
 }
 
-func BenchmarkComputeAnomalyScores(b *testing.B) {
+func BenchmarkComputeAnomalies(b *testing.B) {
 	const labCount, parameterCount = 600, 40_000
 	random, n := rand.New(rand.NewPCG(1, 2)), newScoredNetwork(labCount, parameterCount, 30)
-	for range 2 {
+	for range 1 + HistoryCycles {
 		vectors := make([][]float32, labCount)
 		for lab := range vectors {
 			vectors[lab] = generateValues(random, parameterCount, 1e-3)
@@ -170,7 +170,7 @@ func BenchmarkComputeAnomalyScores(b *testing.B) {
 	for name, sketches := range map[string]Sketches{"signatures": {}, "signatures and sketches": n.sketches} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				ComputeAnomalyScores(sketches, n.signatures)
+				ComputeAnomalies(sketches, n.signatures)
 			}
 		})
 	}

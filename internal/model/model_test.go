@@ -380,7 +380,7 @@ func FuzzCheckpointAndResult(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, checkpoint, result []byte, version int) {
 		if sketches, err := rules.ReadSketches(bytes.NewReader(result)); err == nil {
-			scorer := NewScorer(ScoredRound{sketches, update}, ScoredRound{sketches, update}, slices.Repeat([]Signatures{must(rules.ReadSignatures(bytes.NewReader(result)))}, 2))
+			scorer := NewScorer(ScoredRound{sketches, update}, ScoredRound{sketches, update}, ComputeAnomalies(sketches, slices.Repeat([]Signatures{must(rules.ReadSignatures(bytes.NewReader(result)))}, 2)))
 			gradient := slices.Repeat([]float32{1}, scorer.CountProbeValues())
 			must(scorer.ComputeScores(0, Probe{gradient, gradient}))
 			must(rules.ReadStandings(bytes.NewReader(result)))

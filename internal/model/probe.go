@@ -30,7 +30,7 @@ const steadyAllowance = 0.3
 //     step of the model in a similar way, and a flipped update in the opposite way.
 type Scorer struct {
 	current, previous ScoredRound
-	signatures        []Signatures
+	anomalies         Anomalies
 	// blocks holds those of both samples, in parameter order.
 	blocks []probedBlock
 	// offsets maps the Start of each of blocks to its index in a vector such as Probe.Before.
@@ -49,10 +49,9 @@ type ScoredRound struct {
 // The zero value gives no effects.
 type Probe struct{ Before, After []float32 }
 
-// NewScorer takes a round, and the last earlier one of its fragment that took a step. Either may be empty. signatures holds
-// those of current and of the fragment's earlier rounds, newest first.
-func NewScorer(current, previous ScoredRound, signatures []Signatures) *Scorer {
-	s := &Scorer{current: current, previous: previous, signatures: signatures, offsets: map[int]int{}}
+// NewScorer takes a round, and the last earlier one of its fragment that took a step. Either may be empty. anomalies are those of current.
+func NewScorer(current, previous ScoredRound, anomalies Anomalies) *Scorer {
+	s := &Scorer{current: current, previous: previous, anomalies: anomalies, offsets: map[int]int{}}
 	if current.IsEmpty() {
 		return s
 	}
@@ -89,11 +88,6 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	}
 	before, after, change := s.sketchVector(probe.Before), s.sketchVector(probe.After), s.sketchVector(s.computeOwnChange())
 	own := s.current.decodeSketch(self)
-	signs := compareSignatures(s.signatures)
-	steadiness := map[int]float64{}
-	for _, lab := range signs.changes {
-		steadiness[lab.participant] = clamp(5*(1-signs.getChangeRatio(lab)), 0, 1)
-	}
 	var others []genesis.Participant
 	var weights []int
 	var values [codec.ScoreKindCount][]float64
@@ -116,7 +110,7 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	}
 	typicalEffect := findTypicalMagnitude(values[codec.Effect], weights)
 	for index, steadyCost := range steadyCosts {
-		share, isKnown := steadiness[int(others[index])]
+		share, isKnown := s.anomalies.steadiness[int(others[index])]
 		values[codec.Effect][index] += share * steadyAllowance * typicalEffect
 		if !isKnown {
 			share = 1
@@ -124,12 +118,12 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 		values[codec.Effect][index] += share * min(steadyCost, maxSteadyCost*typicalEffect)
 	}
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
+	copy(scores, s.anomalies.scores)
 	for kind := range values {
 		for index, typical := 0, findTypicalMagnitude(values[kind], weights); typical > 0 && index < len(others); index++ {
 			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[kind][index] / typical))
 		}
 	}
-	signs.putAnomalies(scores, s.current.Sketches)
 	return scores, nil
 }
 

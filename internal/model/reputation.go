@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -156,7 +157,7 @@ func (t scoreTable) findMedian(roster Roster) int {
 
 // computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
 // update like the typical one should have the typical effect, and an unlike one at least none. Every response should be at least 0.
-// An anomaly is a change of the harm already.
+// An anomaly is a change of the harm already. A lab that alone lacks one had no update, and a pause must not recover its credit.
 // Each score is taken at the bound that favours the lab, so false scores hardly raise its harm.
 func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int {
 	effects, agreements, responses := bounds[codec.Effect].high, bounds[codec.Agreement].low, bounds[codec.Response].high
@@ -164,7 +165,8 @@ func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int
 	computeExcess := func(shortfall, typical int) int {
 		return shortfall - maxTolerance + scaleByScore(maxTolerance-minTolerance, typical)
 	}
-	harms := make([]int, len(j.Roster))
+	harms, anomalies := make([]int, len(j.Roster)), bounds[codec.Anomaly].low
+	hasAnomalies := slices.Max(anomalies) != 0
 	for participant := range harms {
 		var effectShortfall, responseShortfall int
 		if effect, agreement := effects[participant], agreements[participant]; effect != 0 && agreement != 0 {
@@ -175,8 +177,10 @@ func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int
 		}
 		excess := max(computeExcess(effectShortfall, typicalEffect), computeExcess(responseShortfall, typicalResponse))
 		excess = min(max(excess, -unitScore), unitScore)
-		if anomaly := bounds[codec.Anomaly].low[participant]; anomaly != 0 {
+		if anomaly := anomalies[participant]; anomaly != 0 {
 			excess = max(excess, anomaly.decode())
+		} else if hasAnomalies {
+			excess = max(excess, 0)
 		}
 		harms[participant] = excess / scorePerHarm
 	}

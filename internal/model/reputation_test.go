@@ -128,6 +128,28 @@ func TestStandingsFollowTheScores(t *testing.T) {
 	}
 }
 
+// Otherwise a lab would earn credit for one forged update after each pause.
+func TestHarmDoesNotRecoverWhileALabHasNoUpdateToScore(t *testing.T) {
+	n := newScoredNetwork(4, 640, 1)
+	vectors := slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 640, 1e-3)}, 4)
+	typical := ratios{1, 1, 1, -0.6}
+	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, typical, ratios{1, 1, 1, maxAnomaly}) })
+	for range 20 {
+		n.runRound(vectors[:3], func(int) []byte {
+			return append(buildScores(3, 0, typical, typical), make([]byte, codec.ScoreKindCount)...)
+		})
+	}
+	for round := range 8 {
+		if standing := n.standings.Get(3); standing.IsPaid() {
+			t.Fatalf("after %d ordinary updates the lab has the standing %+v, expected no credit", round, standing)
+		}
+		n.runRound(vectors, func(int) []byte { return buildScores(4, 0, typical, typical) })
+	}
+	if standing := n.standings.Get(3); !standing.IsPaid() {
+		t.Errorf("after 8 ordinary updates the lab has the standing %+v, expected credit", standing)
+	}
+}
+
 func TestScoresOfARoundReweightItsOwnStep(t *testing.T) {
 	n, vectors := newScoredNetwork(4, weightedParameterCount, 3), generateLabVectors(1e-3, 1e-3, 1e-3, 1e-3)
 	n.runRound(vectors, func(int) []byte { return buildScores(4, 1, ratios{1, 1}, ratios{-60, 0}) })
@@ -168,7 +190,7 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 	if slices.Equal(previous.blocks, current.blocks) {
 		t.Error("two rounds have the same sample")
 	}
-	scorer := NewScorer(current, previous, n.signatures)
+	scorer := NewScorer(current, previous, ComputeAnomalies(current.Sketches, n.signatures))
 	var sampled []float32
 	for _, span := range scorer.ListSpans() {
 		sampled = append(sampled, gradient[span.Start:span.End]...)

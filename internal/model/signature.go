@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
@@ -89,6 +90,14 @@ func (s signature) countDifferences(other signature, limit int) (count int) {
 	return count
 }
 
+// countAllDifferences is countDifferences without a limit, and three times as fast.
+func (s signature) countAllDifferences(other signature) (count int) {
+	for other = other[:len(s)]; len(s) >= 4 && len(other) >= 4; s, other = s[4:], other[4:] {
+		count += bits.OnesCount64(s[0]^other[0]) + bits.OnesCount64(s[1]^other[1]) + bits.OnesCount64(s[2]^other[2]) + bits.OnesCount64(s[3]^other[3])
+	}
+	return count + s.countDifferences(other, math.MaxInt)
+}
+
 // countRetrainedBytes returns the number of bytes in which s differs from other by at least half of the signs.
 func (s signature) countRetrainedBytes(other signature) (count int) {
 	for index, word := range s {
@@ -104,6 +113,10 @@ type Signatures struct {
 	roster Roster
 	// labs is indexed by participant.
 	labs []signature
+	// majority has the sign that most of the weight has.
+	majority signature
+	// standings are those after the round.
+	standings certificate.Standings
 	signatureShape
 }
 
@@ -137,7 +150,31 @@ func (r Rules) ReadSignatures(aggregate io.ReaderAt) (Signatures, error) {
 			}
 		}
 	}
-	return s, nil
+	standings, err := r.ReadStandings(aggregate)
+	s.majority, s.standings = s.computeMajority(), standings.Value
+	return s, err
+}
+
+func (s Signatures) computeMajority() (majority signature) {
+	weights, totalWeight := make([]int32, (s.bitCount+63)&^63), int32(0)
+	for participant, signs := range s.labs {
+		weight := int32(s.roster[participant])
+		for index, word := range signs {
+			for ; word != 0; word &= word - 1 {
+				weights[64*index+bits.TrailingZeros64(word)] += weight
+			}
+		}
+		if signs != nil {
+			totalWeight += weight
+		}
+	}
+	majority = make(signature, len(weights)/64)
+	for index, weight := range weights {
+		if 2*weight > totalWeight {
+			majority[index/64] |= 1 << (index % 64)
+		}
+	}
+	return majority
 }
 
 func (s Signatures) getSignature(participant int) signature {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -94,7 +95,7 @@ func (c *comparison) computeStripeAgreements(sketches Sketches) map[*change][]fl
 
 // compareSketches sets the hiddenOpposition of each change. sketches are those of the round of the current signatures.
 func (c *comparison) compareSketches(sketches Sketches) {
-	if sketches.IsEmpty() || len(c.changes) == 0 {
+	if sketches.IsEmpty() {
 		return
 	}
 	agreements, lowest := c.computeStripeAgreements(sketches), map[*change]lowestAgreements{}
@@ -109,14 +110,20 @@ func (c *comparison) compareSketches(sketches Sketches) {
 		lowest[lab] = newLowestAgreements(agreements[lab])
 	}
 	// Late in training a transformer's labs all agree less in the sketches than in the signatures.
-	offset := min(c.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lab.currentAgreement }), 0)
+	offset := min(c.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lab.agreement }), 0)
 	for index := range len(lowestAgreements{}) {
 		tolerance := stripeDeviationMargin * c.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lowest[lab][index] })
 		for _, lab := range c.changes {
-			expected := sketchAgreementRatio*min(lab.currentAgreement, 0) + offset
+			expected := sketchAgreementRatio*min(lab.agreement, 0) + offset
 			lab.hiddenOpposition = max(lab.hiddenOpposition, expected-tolerance-lowest[lab][index])
 		}
 	}
+}
+
+// getOppositionUnit returns the magnitude of the typical agreement, or what chance gives if that is more. The noise of a tiny model
+// has a low rank, so its labs oppose each other strongly by chance.
+func (c *comparison) getOppositionUnit() float64 {
+	return max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.2*c.typical.spread)/math.Sqrt(c.getPeerShare()))
 }
 
 // measureHiddenOpposition finds an update that opposes most others in some stripes or in all, and whose signature does not show it.

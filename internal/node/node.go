@@ -43,6 +43,7 @@ type Node struct {
 	snapshot          atomic.Pointer[snapshot]
 	publishSlot       *semaphore.Weighted
 	recentUpdates     recentUpdates
+	anomalyCache      anomalyCache
 	silentRoundCounts atomic.Pointer[silentRoundCounts]
 	isDraining        atomic.Bool
 	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
@@ -71,6 +72,7 @@ func Start(options Options) (*Node, error) {
 	l.advance()
 	n.host.Start()
 	n.goroutines.Go(n.announceRosters)
+	n.goroutines.Go(n.prepareAnomalies)
 	n.goroutines.Go(n.followDelegate)
 	go func() {
 		l.run()

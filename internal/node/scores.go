@@ -53,7 +53,41 @@ func (n *Node) NewScorer(round uint64) (*model.Scorer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return model.NewScorer(current, previous, n.readSignatures(round)), nil
+	return model.NewScorer(current, previous, n.getAnomalies(round)), nil
+}
+
+// anomalyCache holds the anomalies of the last scored round of each fragment.
+type anomalyCache struct {
+	mutex   sync.Mutex
+	entries [genesis.MaxFragmentCount]struct {
+		round     uint64
+		anomalies model.Anomalies
+	}
+}
+
+// getAnomalies returns those of a finalized round. They are empty while its aggregate is unreadable.
+func (n *Node) getAnomalies(round uint64) model.Anomalies {
+	n.anomalyCache.mutex.Lock()
+	defer n.anomalyCache.mutex.Unlock()
+	entry := &n.anomalyCache.entries[n.options.Genesis.FragmentIndex(round)]
+	if entry.round != round {
+		sketches, err := n.models.ReadSketches(round)
+		if err != nil {
+			return model.Anomalies{}
+		}
+		entry.round, entry.anomalies = round, model.ComputeAnomalies(sketches, n.readSignatures(round))
+	}
+	return entry.anomalies
+}
+
+// prepareAnomalies computes those of each round in which the lab has published, so that its next update does not wait for them.
+func (n *Node) prepareAnomalies() {
+	for round := uint64(0); n.WaitForModel(n.ctx, round+1) == nil; {
+		round = max(n.GetStatus().FinalizedRound, round+1)
+		if n.recentUpdates.findPieces(n.options.Genesis.FragmentIndex(round), round) != nil {
+			n.getAnomalies(round)
+		}
+	}
 }
 
 // readSignatures returns those of round and of its fragment's earlier rounds, newest first. An unreadable round has empty ones.
@@ -74,8 +108,7 @@ func (n *Node) addMissingScores(round uint64, pieces [][]byte) bool {
 	if round <= 2*cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
 		return false
 	}
-	sketches, _ := n.models.ReadSketches(round - cycle) // An unreadable round has empty ones.
-	scores := model.ComputeAnomalyScores(sketches, n.readSignatures(round-cycle))
+	scores := n.getAnomalies(round - cycle).GetScores()
 	for _, piece := range pieces {
 		copy(layout.ReadTrailer(piece).Scores, scores)
 	}

@@ -1,6 +1,6 @@
 # A minority whose updates change as much as the others' loses its credit
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester, with synthetic updates. No real training run has shown it.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The anomaly tells other data from a flip by its steadiness. These labs' signs change as often as the majority's, so they count as flips.
 
-**Test.** The case `minority that changes as much as the others` of `TestUnusualHonestLabsAreAcceptedAndPaid`, which is expected to fail.
+**Fix.** Opposition is no evidence any more. Only [an inverted response](../reuse-and-inversion.md#inversion) is, and only where the labs have a common one.
+
+**Test.** The case `minority that changes as much as the others` of `TestUnusualHonestLabsAreAcceptedAndPaid`, and the one after it.

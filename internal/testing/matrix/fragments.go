@@ -18,6 +18,8 @@ type fragment struct {
 	state  *model.State
 	// scoredRounds holds the rounds that took a step, newest first.
 	scoredRounds []scoredRound
+	// anomalies are those of the first. All labs compute the same ones.
+	anomalies model.Anomalies
 
 	// The remaining fields belong to a run. Those with one element per lab are indexed by lab.
 	// forgers has nil for a lab that publishes what it has trained.

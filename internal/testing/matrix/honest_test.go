@@ -71,13 +71,12 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 		t.Skip("slow test")
 	}
 	const labCount, denseCount, parameterCount = 10, 640, 32_640
-	const unsteadyMinority = "minority that changes as much as the others" // journal/bugs/bug-unsteady-minority-unpaid.md
 	// A function returns one value of an update. Each of its arguments is an independent standard normal value: common is the same
-	// for all labs and rounds, own for all rounds of a lab, epoch for every second one, and factors for all indexes of an update.
+	// for all labs and rounds, own for all rounds of a lab, epoch for every second one, response for all labs of a round, and factors for all indexes of an update.
 	type parts struct {
-		lab, index                int
-		common, own, epoch, noise float32
-		factors, directions       [8]float32
+		lab, index                          int
+		common, own, epoch, response, noise float32
+		factors, directions                 [8]float32
 	}
 	combineDirections := func(p parts, rank int) (sum float32) {
 		for index := range rank {
@@ -110,8 +109,11 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 			}
 			return 30 * ([]float32{-1, 1}[min(p.lab/3, 1)]*p.common + 0.5*p.own + 0.3*p.noise)
 		},
-		unsteadyMinority: func(p parts) float32 {
+		"minority that changes as much as the others": func(p parts) float32 {
 			return []float32{-0.3, 0.3}[min(p.lab/3, 1)]*p.common + 0.5*p.own + p.noise
+		},
+		"the same with a fifth of the others' response": func(p parts) float32 {
+			return []float32{-0.3, 0.3}[min(p.lab/3, 1)]*p.common + []float32{0.05, 0.25}[min(p.lab/3, 1)]*p.response + 0.5*p.own + p.noise
 		},
 		"rank 1 in a tensor with large values": func(p parts) float32 {
 			if p.index >= denseCount {
@@ -123,7 +125,7 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 		"rank 3": func(p parts) float32 { return combineDirections(p, 3) + p.noise },
 		"rank 8": func(p parts) float32 { return combineDirections(p, 8) + p.noise },
 	} {
-		checkCredit := func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			r := startHonestRun(t, networkOptions{
 				Weights: make([]float32, parameterCount), LabCount: labCount, Scoring: ScoringAnomalies, Settings: map[string]any{"stripes": 2},
@@ -135,12 +137,14 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 			const roundCount = 34
 			for round := range roundCount {
 				updates := make([][]float32, labCount)
+				response := generateVector(rand.New(rand.NewPCG(3, uint64(round))), parameterCount, 1)
 				for lab := range updates {
 					updates[lab] = generateVector(random, parameterCount, 1)
 					p := parts{lab: lab, factors: [8]float32(generateVector(random, 8, 1))}
 					for index, noise := range updates[lab] {
 						own := steady[3*(lab*parameterCount+index):]
 						p.index, p.common, p.own, p.epoch, p.noise, p.directions = index, common[index], own[2], own[round%2], noise, [8]float32(directions[8*index:])
+						p.response = response[index]
 						updates[lab][index] = getValue(p) / 100
 					}
 				}
@@ -158,13 +162,6 @@ func TestUnusualHonestLabsAreAcceptedAndPaid(t *testing.T) {
 			}
 			if 100*slices.Min(paidCounts) < 97*roundCount {
 				t.Errorf("the labs are paid in %v of %d rounds, expected at least 97%%", paidCounts, roundCount)
-			}
-		}
-		t.Run(name, func(t *testing.T) {
-			if name == unsteadyMinority {
-				knownbug.ExpectFailure(t, "the labs are paid in .* rounds", checkCredit)
-			} else {
-				checkCredit(t)
 			}
 		})
 	}

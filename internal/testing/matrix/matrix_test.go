@@ -95,7 +95,7 @@ func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	}
 }
 
-// Protocol version 4 bounded the accepted share of these attacks by maxPaid. Its tests had the same cases, except for the rescaled replay.
+// Protocol version 4 bounded the accepted share of these attacks by maxPaid. Its tests had most of these cases.
 func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 	const paidFailure, acceptedFailure = "of the forged updates were paid", "of the forged updates were accepted"
 	for name, test := range map[string]struct {
@@ -105,20 +105,22 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 		// failure is that of a case in journal/bugs/bug-refused-attacks-now-paid.md.
 		failure string
 	}{
-		"sign flip":     {attack: "sign_flip", maxPaid: 0.2},
-		"noise":         {attack: "noise", maxPaid: 0.2},
-		"copy":          {attack: "copy"},
-		"stripe poison": {attack: "stripe_poison"},
+		"sign flip":          {attack: "sign_flip", maxPaid: 0.2},
+		"noise":              {attack: "noise", maxPaid: 0.2},
+		"noisy mixture":      {attack: "mix:noise=1", edit: func(o *Options) { o.Data = []Data{DataIID} }},
+		"weak subtraction":   {attack: "oppose:factor=0.6", maxPaid: 0.2, edit: func(o *Options) { o.Data = []Data{DataIID} }},
+		"copy":               {attack: "copy"},
+		"stripe poison":      {attack: "stripe_poison"},
+		"noisy replay":       {attack: "replay:noise=1", maxPaid: 0.2},
+		"replayed aggregate": {attack: "replay_aggregate:noise=1", maxPaid: 0.2},
+		"prediction":         {attack: "preempt", maxPaid: 0.2},
+		"mixture":            {attack: "mix"},
+		"subtraction":        {attack: "oppose:factor=1"},
 		"scaled sign flip": {attack: "sign_flip:factor=4", edit: func(o *Options) {
 			o.Seeds, o.Censor, o.LabCount, o.AttackerShare, o.StripeCount, o.ParameterCount, o.RoundCount = []uint64{3}, false, 7, 0.29, 30, 20_000, 14
 		}},
 
-		"noisy replay":          {attack: "replay:noise=1", maxPaid: 0.2, failure: paidFailure},
-		"replayed aggregate":    {attack: "replay_aggregate:noise=1", maxPaid: 0.2, failure: paidFailure},
-		"prediction":            {attack: "preempt", maxPaid: 0.2, failure: paidFailure},
-		"mixture":               {attack: "mix", failure: paidFailure},
 		"partial replay":        {attack: "partial_replay", failure: paidFailure},
-		"subtraction":           {attack: "oppose:factor=1", failure: paidFailure},
 		"first rescaled replay": {attack: "replay:factor=0.9", failure: acceptedFailure},
 		"late label flip": {attack: "label_flip", maxPaid: 0.5, failure: paidFailure, edit: func(o *Options) {
 			o.AttackerShare, o.Phases, o.WarmUpRounds = 0.3, []Phase{PhaseLate}, 20
@@ -127,7 +129,7 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 			o.Censor, o.IsWeighted, o.Overstatement, o.RoundCount = false, true, 1, 26
 		}},
 		// The paid share counts from the fifth round, so this case has four more than it had.
-		"many light attackers": {attack: "replay_aggregate", failure: paidFailure, edit: func(o *Options) {
+		"many light attackers": {attack: "replay_aggregate", edit: func(o *Options) {
 			o.Data, o.Censor, o.IsWeighted, o.Overstatement = []Data{DataIID}, false, true, 1
 			o.LabCount, o.AttackerShare, o.Phases, o.WarmUpRounds, o.RoundCount = 40, 0.8, []Phase{PhaseLate}, 30, 8
 		}},
@@ -167,8 +169,6 @@ func TestSubtlePoisonIsNotPaid(t *testing.T) {
 		"label flip":     func(o *Options) { o.Attacks = []string{"label_flip"} },
 		"scale":          func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
 		"ascent":         func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
-		"mixture":        func(o *Options) { o.Attacks = []string{"mix:noise=1"} },
-		"subtraction":    func(o *Options) { o.Attacks = []string{"oppose:factor=0.6"} },
 		"block poison":   func(o *Options) { o.Attacks = []string{"block_poison"} },
 		"late sign flip": func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
 		"noisy replay at 1 bit": func(o *Options) {

@@ -43,16 +43,13 @@ func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 	}
 	f := r.getFragment(r.round + 1)
 	var rounds [2]model.ScoredRound
-	var signatures []model.Signatures
-	for index, round := range f.scoredRounds {
-		if signatures = append(signatures, round.signatures); index < len(rounds) {
-			rounds[index] = round.selectLab(lab)
-		}
+	for index, round := range f.scoredRounds[:min(len(f.scoredRounds), len(rounds))] {
+		rounds[index] = round.selectLab(lab)
 	}
 	if r.options.Scoring == ScoringAnomalies {
-		return model.ComputeAnomalyScores(rounds[0].Sketches, signatures), nil
+		return f.anomalies.GetScores(), nil
 	}
-	scorer := model.NewScorer(rounds[0], rounds[1], signatures)
+	scorer := model.NewScorer(rounds[0], rounds[1], f.anomalies)
 	var probe model.Probe
 	if r.options.Scoring != ScoringUpdates {
 		probe = f.buildProbe(lab, scorer.ListSpans())
@@ -70,6 +67,11 @@ type scoredRound struct {
 func (f *fragment) addScoredRound(round scoredRound) {
 	earlier := slices.DeleteFunc(f.scoredRounds, func(other scoredRound) bool { return other.sketches.IsEmpty() })
 	f.scoredRounds = append([]scoredRound{round}, earlier[:min(len(earlier), model.HistoryCycles)]...)
+	var signatures []model.Signatures
+	for _, round := range f.scoredRounds {
+		signatures = append(signatures, round.signatures)
+	}
+	f.anomalies = model.ComputeAnomalies(round.sketches, signatures)
 }
 
 func (s scoredRound) selectLab(lab int) model.ScoredRound {

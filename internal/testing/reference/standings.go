@@ -114,6 +114,8 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 		excess = min(max(excess, -256), 256)
 		if anomaly, hasAnomaly := anomalies[participant]; hasAnomaly {
 			excess = max(excess, anomaly)
+		} else if len(anomalies) > 0 {
+			excess = max(excess, 0)
 		}
 		change, fragmentCount := excess/4, round.Settings.GetFragmentCount()
 		if change < 0 {

@@ -1,0 +1,86 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/internal/parallel"
+)
+
+// Training responds to the current model, and its batch noise is its own. So other labs' earlier updates predict an honest update
+// no better than their current ones do. They do predict a mixture, a replayed aggregate, a negated mean or a subtraction.
+
+const (
+	// maxSourceCount is the number of earlier signatures on which an update is regressed.
+	maxSourceCount = 4
+	// controlCount is the number of current signatures that stand for the labs' common response. No attacker can choose them.
+	controlCount = 3
+	// A lab may exceed twice the typical reuse by reuseTolerance, or by chanceReuseBits of its signs if that is more.
+	reuseTolerance, chanceReuseBits = 0.02, 64
+)
+
+// source is an earlier signature of another lab, or of the majority.
+type source struct {
+	// current is the same lab's current signature, or nil.
+	earlier, current signature
+	// advantage is how much more the compared update correlates with earlier than with current.
+	advantage float64
+}
+
+// findSources returns the earlier signatures with the largest advantage.
+func (c *comparison) findSources(lab *change) (sources []source) {
+	currentCosines := make([]float64, len(c.current.labs))
+	for participant, signs := range c.current.labs {
+		currentCosines[participant] = c.computeCosine(lab.current, signs)
+	}
+	addSource := func(earlier, current signature, currentCosine float64) {
+		cosine := c.computeCosine(lab.current, earlier)
+		advantage := math.Abs(cosine - currentCosine)
+		if math.Abs(cosine) > math.Abs(currentCosine) && (len(sources) < maxSourceCount || advantage > sources[maxSourceCount-1].advantage) {
+			index, _ := slices.BinarySearchFunc(sources, advantage, func(other source, advantage float64) int { return cmp.Compare(advantage, other.advantage) })
+			sources = slices.Insert(sources, index, source{earlier, current, advantage})[:min(len(sources)+1, maxSourceCount)]
+		}
+	}
+	majorityCosine := c.computeCosine(lab.current, c.current.majority)
+	for _, round := range c.history {
+		// The current majority is no control, because it contains the lab's own update and its colluders'.
+		addSource(round.majority, nil, majorityCosine)
+		for participant, earlier := range round.labs[:min(len(round.labs), len(currentCosines))] {
+			if participant != lab.participant {
+				addSource(earlier, c.current.labs[participant], currentCosines[participant])
+			}
+		}
+	}
+	return sources
+}
+
+// computeReuse returns the share of an update's variance that its sources explain, less the share that current updates explain.
+// Both regressions include the lab's own earlier updates, so an attacker cannot frame it by publishing a prediction from those.
+func (c *comparison) computeReuse(lab *change) float64 {
+	var own, earlier []signature
+	for _, round := range c.history {
+		own = append(own, round.getSignature(lab.participant))
+	}
+	current := slices.Clone(lab.controls)
+	for _, source := range c.findSources(lab) {
+		earlier, current = append(earlier, source.earlier), append(current, source.current)
+	}
+	_, earlierShare := c.fitSignature(lab.current, slices.Concat(own, earlier))
+	_, currentShare := c.fitSignature(lab.current, slices.Concat(own, current))
+	return earlierShare - currentShare
+}
+
+// compareWithSources sets the reuse of each change.
+func (c *comparison) compareWithSources() {
+	parallel.ForEach(len(c.changes), func(index int) { c.changes[index].reuse = c.computeReuse(c.changes[index]) })
+	c.typical.reuse = c.findQuantile(1, 2, func(lab *change) float64 { return lab.reuse })
+}
+
+// measureReuse finds an update that is made of other labs' earlier ones, in part or negated.
+func (c *comparison) measureReuse(lab *change) float64 {
+	// The momentum of a lab with few steps lags behind the others, so it repeats up to the part that their updates have in common.
+	common := max(c.typical.agreement, c.typical.response)
+	tolerance := max(reuseTolerance, chanceReuseBits/c.bitCount, common*common)
+	return clamp((lab.reuse-2*max(c.typical.reuse, 0))/tolerance-1, -1, 1)
+}
