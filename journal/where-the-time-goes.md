@@ -42,3 +42,19 @@ A further 0.2 GB arrived after the cut. The simulator's links are equal and cons
 ## A real network of 1B parameters
 
 **Question for separate machines.** Does a real network in fragments, with a PyTorch lab, keep its simulated times through a power loss, a frozen third and a joining lab? Its 11 nodes need 200 GB of disk, which one machine here lacks, so each gets a host of 8 cores.
+
+`python/benchmarks/run_large_network.py` ran `scenarios/operations/1b-pytorch.toml` once, at "journal: state the question of the 1B run": 1.008B parameters in four fragments, 7 full and 4 light nodes, emulated links,
+and one lab that trains with PyTorch on its CPU. The others publish noise. Other tenants took 1 to 4% of the hosts' CPU time. No promise was violated, and every timely update was accepted. A full node used 2.7 GB at the median and at most 4.0.
+
+| Rounds | What happens | Real, s | Simulated, s |
+|---|---|---|---|
+| 1 | The PyTorch lab starts late in the round, and keeps its steps for the next one. The round waits for its deadline, which the simulated one does not | 34.9 | 4.9 |
+| 2, 5, 6, 9, 11 | Nothing | 2.7 to 3.0 | 2.6 to 2.8 |
+| 3; 4 | A lab joins, and is the last to hold both models. The others take 3.9 and 3.8 s. Its updates count from round 5 | 80.8; 21.8 | 82.2; 24.4 |
+| 7; 8 | A full node loses power while it writes its fragment: its file system is shut down with 400 MB unsynced. Its update of round 8 counts | 3.2; 2.7 | 2.7; 2.7, without the fault |
+| 10 | Two of seven full nodes freeze during the uploads | 4.9 | 9.1 |
+| 12 | Two rounds later, holders fetch 0.06 GB more after the cut, and attest 2 s late. The cause is not traced | **4.0** | 2.8 |
+
+In round 6 the full nodes had closed at 0.15 s, audited at 0.95, cut at 1.15, held all results at 1.90 and the model at 2.35; the last of them was 0.02 to 0.2 s behind at each step. They waited for 3% of the transfer, with 1.7 cores
+and 59% of the downlink in use, and for 72% of the 0.2 s before the cut. The outer step took 0.46 s on 3.9 cores. The limit is about 1.7 s: 0.2 GB at 1 Gbit/s take 1.6 s, of which 0.3 s precede the last publish, and six one-way delays add 0.4 s.
+The PyTorch loop was blocked for 2.0 to 2.6 s of each 60 s, mostly to load the fragment.
