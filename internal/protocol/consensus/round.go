@@ -268,10 +268,16 @@ func (r *Round) AddChange(now time.Duration, change certificate.Change) error {
 }
 
 // AddBatches takes events in any order, verifies them in one signature batch and
-// copies what it keeps. Once the round is certified it ignores them.
+// copies what it keeps. Once the round is certified it ignores them, and their senders cannot know that.
 func (r *Round) AddBatches(now time.Duration, batches []dag.Batch) []dag.Receipt {
 	if r.beginInput(now); r.certification.decision != nil {
-		return make([]dag.Receipt, len(batches))
+		receipts := make([]dag.Receipt, len(batches))
+		for index, batch := range batches {
+			for _, envelope := range batch.Envelopes {
+				receipts[index].FreeBytes += len(envelope)
+			}
+		}
+		return receipts
 	}
 	return r.buffer.Add(r.now, batches)
 }
@@ -279,7 +285,7 @@ func (r *Round) AddBatches(now time.Duration, batches []dag.Batch) []dag.Receipt
 // AddReply takes the result of a peer's dag.Graph.Serve.
 func (r *Round) AddReply(now time.Duration, source genesis.Creator, reply []byte) dag.Receipt {
 	if r.beginInput(now); r.certification.decision != nil {
-		return dag.Receipt{}
+		return dag.Receipt{FreeBytes: len(reply)}
 	}
 	return r.buffer.AddReply(r.now, source, reply)
 }

@@ -28,8 +28,8 @@ type Batch struct {
 // none. Duplicate includes the events that were dropped unread.
 type Receipt struct {
 	New, Duplicate, Invalid int
-	// NewBytes is the length of the New envelopes.
-	NewBytes int
+	// FreeBytes is the length of the envelopes that are not charged to the peer: the New ones, and all in a certified round.
+	FreeBytes int
 }
 
 // DroppedEvent is an event that a Receipt counted as New, and that expired or proved invalid while it was pending.
@@ -232,7 +232,7 @@ func (in *addition) admitSelected() {
 			receipt.Duplicate++
 		case isValid && in.insert(c, source) == nil:
 			receipt.New++
-			receipt.NewBytes += len(c.envelope) + len(c.hints)
+			receipt.FreeBytes += len(c.envelope) + len(c.hints)
 		default:
 			in.countInvalid(batchIndex)
 		}

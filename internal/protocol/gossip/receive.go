@@ -211,6 +211,6 @@ func (r *Round) processInbox() {
 func (r *Round) applyReceipt(source genesis.Creator, receipt dag.Receipt) bool {
 	r.statistics.ItemsReceived += receipt.New + receipt.Duplicate
 	r.statistics.DuplicateItems += receipt.Duplicate
-	r.refundInput(source, receipt.NewBytes)
+	r.refundInput(source, receipt.FreeBytes)
 	return receipt.Invalid == 0
 }
