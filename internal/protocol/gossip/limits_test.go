@@ -251,3 +251,39 @@ func TestNeighborThatReconnectsEverySecondIsNoFlooder(t *testing.T) {
 		}
 	}
 }
+
+// A node that resumes after a pause gets the round's certificate first, and then all its events.
+func TestEventsThatFollowTheCertificateAreNoFlood(t *testing.T) {
+	n := newNetwork(t, 61)
+	n.connectAll()
+	n.publishAll(time.Second)
+	n.RunUntil(time.Minute)
+	source, node := n.nodes[1], n.newNode(0)
+	n.check(node.core.AdoptDecision(*source.core.GetDecision()))
+	node.AddPeer(0, 1)
+	batch, byteCount := new(Batch), 0
+	for _, event := range source.graph.GetEvents() {
+		batch.Events = append(batch.Events, source.graph.GetEnvelope(event))
+	}
+	// The repetitions stand for the events of a larger network.
+	for message := EncodeBatch(1, batch); byteCount < 4*RedundantBurstBytes; byteCount += len(message) {
+		n.check(node.Receive(0, 1, message))
+		for node.backlog.Len() > 0 {
+			node.processInbox()
+		}
+	}
+	if charges := node.Ready().Charges; len(charges) > 0 {
+		t.Errorf("the sender is charged %v, expected nothing", charges)
+	}
+}
+
+func TestOwnHeaderLeavesBeforeTheBacklogIsVerified(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.connectAll()
+	n.RunUntil(time.Second)
+	node := n.nodes[0]
+	n.check(node.core.AddHeader(n.Now(), certificate.Header{Round: 1, PayloadHash: signing.Hash{1}}.Sign(n.Config.NetworkID, n.Keys[0])))
+	if messages := node.Ready().Messages; len(messages) != 3 {
+		t.Errorf("the Ready that signs the event has %d messages, expected 3", len(messages))
+	}
+}

@@ -15,6 +15,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"an old model note is signed at each restart", "note.go", "old.Signature == note.Signature &&", "false &&"},
 		{"a stream has no byte limit", "note.go", "s.noteBytes+len(signed.Body) > MaxStreamBytes", "false"},
 		{"a full stream stays open", "round.go", "return r.streams[stream].isFull || ", "return "},
+		{"an own header waits for a tick", "round.go", "else if hasOwnHeader {", "else if hasOwnHeader && false {"},
 		{"a header is not pushed", "round.go", "event); isPushed {", "event); isPushed && false {"},
 		{"duplicates slow the repair of a header", "route.go", "if !r.isNearDeadline() {", "if true {"},
 		{"false claims slow the repair of a header", "route.go", "r.requestFromAllClaimants(pending) || ", ""},

@@ -186,7 +186,7 @@ func (r *Round) GetNextTick() (at time.Duration, ok bool) {
 // Ready returns the output since the previous call. Call it after each batch of inputs, to this Round or to Consensus.
 func (r *Round) Ready() Ready {
 	coreReady := r.core.Ready()
-	r.appendEvents(coreReady.Events)
+	hasOwnHeader := r.appendEvents(coreReady.Events)
 	r.deadlinePassed = r.deadlinePassed || coreReady.Deadline || coreReady.Cut
 	for _, proof := range coreReady.Forks {
 		r.forkProofs = append(r.forkProofs, proof.Append(nil))
@@ -209,6 +209,11 @@ func (r *Round) Ready() Ready {
 	r.signNotes()
 	if r.flushDue {
 		r.flush()
+	} else if hasOwnHeader {
+		// The next tick would first verify the backlog.
+		for _, p := range r.peers {
+			r.flushPeer(p, false)
+		}
 	}
 
 	// A key's record follows that of its header, so that no prefix of the WAL has a key for another first header.
@@ -284,8 +289,8 @@ func (r *Round) queueFetch(p *peer, request []byte) {
 	}
 }
 
-// appendEvents adds the first-branch events that their streams lack.
-func (r *Round) appendEvents(events []*dag.Event) {
+// appendEvents adds the first-branch events that their streams lack, and reports whether an own one carries a header.
+func (r *Round) appendEvents(events []*dag.Event) (hasOwnHeader bool) {
 	for _, event := range events {
 		size := r.graph.GetEnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
@@ -299,11 +304,13 @@ func (r *Round) appendEvents(events []*dag.Event) {
 					r.markUnsent(p, int(event.Creator))
 				}
 			}
+			hasOwnHeader = hasOwnHeader || isPushed && event.Creator == r.self
 		} else if !event.FirstBranch {
 			// Neighbours may have to fetch it, and that is no resending.
 			r.itemBytes += size + itemOverheadBytes
 		}
 	}
+	return hasOwnHeader
 }
 
 // isUrgentHeader reports whether event carries a header and goes to all neighbours. No subscription and no repair, which faulty
