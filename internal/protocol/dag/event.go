@@ -98,7 +98,12 @@ func (e *Event) GetDeadlineEvent() *Event { return e.getChain().deadline }
 
 // GetEndorsed returns the participants whose piece of stripe the chain endorses, or nil.
 func (e *Event) GetEndorsed(stripe int) lattice.Bits {
-	for _, endorsement := range e.getChain().endorsed {
+	return FindEndorsed(e.getChain().endorsed, stripe)
+}
+
+// FindEndorsed is Event.GetEndorsed for a result of Event.GetEndorsements.
+func FindEndorsed(endorsements []Endorsement, stripe int) lattice.Bits {
+	for _, endorsement := range endorsements {
 		if endorsement.Stripes.Contains(stripe) {
 			return endorsement.Participants
 		}

@@ -17,21 +17,17 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 	if acceptable.IsEmpty() {
 		return acceptable
 	}
-	// Most creators approve all candidates, and need no bit-sliced count.
-	approvals := make([]lattice.Counter, len(candidates))
-	for _, event := range frontier {
-		if approved := event.GetApproved(); approved != nil && candidates.IsSubset(approved) {
-			if threshold--; threshold <= 0 {
-				break
-			}
-		} else {
-			for index, word := range approved {
-				approvals[index].Add(word & candidates[index])
+	// The missing approvals are counted, because they are few.
+	misses, approverCount, completeCount := make([]lattice.Counter, len(candidates)), 0, 0
+	for creator := 0; creator < len(frontier) && completeCount < threshold; creator++ {
+		if approved := frontier[creator].GetApproved(); approved != nil {
+			if approverCount++; !countMisses(misses, candidates, approved) {
+				completeCount++
 			}
 		}
 	}
 	for index := range acceptable {
-		acceptable[index] &= approvals[index].AtLeast(max(threshold, 0))
+		acceptable[index] &^= misses[index].AtLeast(max(approverCount-threshold+1, 0))
 	}
 	if acceptable.IsEmpty() {
 		return acceptable
@@ -49,6 +45,17 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 	return acceptable
 }
 
+// countMisses increments the counts of those of slots that set lacks, and reports whether there is one.
+func countMisses(counts []lattice.Counter, slots, set lattice.Bits) (hasMiss bool) {
+	for index, word := range slots {
+		if word != 0 && word&^set[index] != 0 {
+			counts[index].Add(word &^ set[index])
+			hasMiss = true
+		}
+	}
+	return hasMiss
+}
+
 // EndorsementCounter applies a Layout's thresholds to the endorsements that one frontier sees.
 type EndorsementCounter struct {
 	layout     *availability.Layout
@@ -57,21 +64,21 @@ type EndorsementCounter struct {
 	holders    []holder // by creator
 	// endorserCounts holds, by stripe, the number of creators that endorse any participant.
 	endorserCounts   [genesis.MaxStripes]int
-	misses           *lattice.Tally
+	misses           []lattice.Counter // by word of slots
 	lastFailedStripe int
 }
 
 // holder has the stripes for which a creator endorses any participant, and those for which it endorses every candidate.
 type holder struct {
 	endorsed, complete availability.StripeSet
-	// source identifies the immutable result of Event.Endorsements from which they were computed.
-	source *dag.Endorsement
+	// endorsements is the immutable result of Event.GetEndorsements from which they were computed.
+	endorsements []dag.Endorsement
 }
 
 // NewEndorsementCounter returns a counter that needs Load.
 func NewEndorsementCounter(layout *availability.Layout, space *lattice.Space) *EndorsementCounter {
 	count := layout.GetNodeCount()
-	return &EndorsementCounter{layout: layout, frontier: make(dag.Frontier, count), holders: make([]holder, count), misses: lattice.NewTally(len(space.NewBits()))}
+	return &EndorsementCounter{layout: layout, frontier: make(dag.Frontier, count), holders: make([]holder, count), misses: make([]lattice.Counter, len(space.NewBits()))}
 }
 
 // Load prepares c for frontier and subsets of candidates, which must not change afterwards.
@@ -89,13 +96,10 @@ func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits
 		}
 		c.frontier[creator] = event
 		endorsements, previous := event.GetEndorsements(), c.holders[creator]
-		current := holder{}
-		if len(endorsements) > 0 {
-			current.source = &endorsements[0]
-		}
-		if current.source == previous.source {
+		if len(endorsements) == len(previous.endorsements) && (len(endorsements) == 0 || &endorsements[0] == &previous.endorsements[0]) {
 			continue
 		}
+		current := holder{endorsements: endorsements}
 		for _, endorsement := range endorsements {
 			current.endorsed |= endorsement.Stripes
 			if c.candidates.IsSubset(endorsement.Participants) {
@@ -118,24 +122,34 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 	if c.endorserCounts[stripe] < c.layout.GetThreshold(c.layout.GetMinDepth()) || remaining.IsEmpty() {
 		return remaining
 	}
-	if c.areCompleteHoldersEnough(stripe) {
+	order := c.layout.GetOrder(stripe)
+	maxSlack, areCompleteHoldersEnough := c.findMaxSlack(stripe)
+	if areCompleteHoldersEnough {
 		clear(remaining)
 		return remaining
 	}
-	c.misses.Reset()
-	// The holders that do not endorse are counted, because they are few.
-	endorserCount, bestSlack := 0, -1
-	for rank, creator := range c.layout.GetOrder(stripe) {
-		if holder := c.holders[creator]; holder.endorsed.Contains(stripe) {
+	// The holders that do not endorse are counted, because they are few. open holds the slots that have neither passed nor failed.
+	clear(c.misses)
+	open, endorserCount, bestSlack, incompleteCount := slots.Clone(), 0, -1, 0
+	for rank := 0; bestSlack < maxSlack; rank++ {
+		if holder := &c.holders[order[rank]]; holder.endorsed.Contains(stripe) {
 			endorserCount++
-			if !holder.complete.Contains(stripe) {
-				c.misses.AddComplement(c.frontier[creator].GetEndorsed(stripe))
+			if !holder.complete.Contains(stripe) && countMisses(c.misses, open, dag.FindEndorsed(holder.endorsements, stripe)) {
+				if incompleteCount++; incompleteCount%(maxSlack+1) == 0 && !c.dropFailed(open, maxSlack) {
+					break
+				}
 			}
 		}
 		// A count of misses only grows, so a slot can newly pass only when the slack reaches a new maximum.
 		if slack := endorserCount - c.layout.GetThreshold(rank+1); slack > bestSlack {
 			bestSlack = slack
-			if c.misses.KeepAtLeast(remaining, slack+1); remaining.IsEmpty() {
+			for index, word := range open {
+				if word != 0 {
+					passed := word &^ c.misses[index].AtLeast(slack+1)
+					open[index], remaining[index] = word&^passed, remaining[index]&^passed
+				}
+			}
+			if open.IsEmpty() {
 				break
 			}
 		}
@@ -143,19 +157,34 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 	return remaining
 }
 
-// areCompleteHoldersEnough reports whether the holders that endorse every candidate are enough for stripe. That needs no count by slot.
-func (c *EndorsementCounter) areCompleteHoldersEnough(stripe int) bool {
-	completeCount, remainingCount := 0, c.endorserCounts[stripe]
+// dropFailed removes from slots those with more than maxSlack misses, and reports whether any is left.
+func (c *EndorsementCounter) dropFailed(slots lattice.Bits, maxSlack int) bool {
+	for index, word := range slots {
+		if word != 0 {
+			slots[index] &^= c.misses[index].AtLeast(maxSlack + 1)
+		}
+	}
+	return !slots.IsEmpty()
+}
+
+// findMaxSlack returns the most by which the endorsers of stripe exceed the threshold of any depth, or -1. It stops early if the
+// holders that endorse every candidate are enough, which needs no count by slot.
+func (c *EndorsementCounter) findMaxSlack(stripe int) (maxSlack int, areCompleteHoldersEnough bool) {
+	maxSlack, endorserCount, completeCount := -1, 0, 0
 	for rank, creator := range c.layout.GetOrder(stripe) {
 		if holder := &c.holders[creator]; holder.endorsed.Contains(stripe) {
-			if remainingCount--; holder.complete.Contains(stripe) {
+			if endorserCount++; holder.complete.Contains(stripe) {
 				completeCount++
 			}
 		}
+		threshold := c.layout.GetThreshold(rank + 1)
+		if maxSlack = max(maxSlack, endorserCount-threshold); completeCount >= threshold {
+			return maxSlack, true
+		}
 		// Greater depths need no fewer.
-		if threshold := c.layout.GetThreshold(rank + 1); completeCount >= threshold || completeCount+remainingCount < threshold && rank >= c.layout.GetMinDepth() {
-			return completeCount >= threshold
+		if endorserCount == c.endorserCounts[stripe] && rank >= c.layout.GetMinDepth() {
+			break
 		}
 	}
-	return false
+	return maxSlack, false
 }

@@ -127,6 +127,9 @@ func findLate(frontier dag.Frontier, slots lattice.Bits, faultBound int) lattice
 			if event := frontier[creator].GetDeadlineEvent(); event != nil {
 				counts.Add(event.View.AtLeast(lattice.Accept)[index] & word)
 			}
+			if creator%32 == 0 {
+				word &^= counts.AtLeast(faultBound + 1)
+			}
 		}
 		late[index] &^= counts.AtLeast(faultBound + 1)
 	}
