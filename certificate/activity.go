@@ -28,7 +28,7 @@ type LabActivity struct {
 	Participant genesis.Participant `json:"participant"`
 	IsJoining   bool                `json:"joining,omitempty"`
 	IsInactive  bool                `json:"inactive,omitempty"`
-	// MissingRounds counts the consecutive Missing entries of a lab that is not inactive.
+	// MissingRounds counts the consecutive Missing entries of a lab that is not inactive. Its departure notice sets it to InactivityRounds.
 	MissingRounds uint8 `json:"missing_rounds,omitempty"`
 }
 
@@ -42,6 +42,9 @@ func (l LabActivity) State() LabState {
 	}
 	return Active
 }
+
+// IsInactiveNext reports whether a lab with l after a round's table starts the next round inactive.
+func (l LabActivity) IsInactiveNext() bool { return l.IsInactive || l.MissingRounds >= InactivityRounds }
 
 // Activity holds the LabActivity of every member, and derives from all certified tables so far. It has one byte per
 // participant, without trailing zeros, so the zero value is that of a new network and a DecisionStatement stays comparable.
@@ -131,13 +134,26 @@ func (a Activity) ApplyTable(config *genesis.Config, table Table) Activity {
 	return a
 }
 
+// applyDepartures leaves the round's own weights and Thresholds alone.
+func (a Activity) applyDepartures(config *genesis.Config, registrations []Registration) Activity {
+	hasLeft := map[genesis.Participant]bool{}
+	for _, registration := range registrations {
+		hasLeft[registration.Participant] = registration.IsDeparture() && config.Settings.Has(genesis.RuleActivity)
+	}
+	return a.edit(config, func(lab *LabActivity) {
+		if hasLeft[lab.Participant] {
+			lab.MissingRounds = InactivityRounds
+		}
+	})
+}
+
 // Advance returns the Activity with which a round under nextConfig starts. a is that of the round before it, under config.
 func (a Activity) Advance(config, nextConfig *genesis.Config) Activity {
 	if !nextConfig.Settings.Has(genesis.RuleActivity) {
 		return ""
 	}
 	next := a.edit(nextConfig, func(lab *LabActivity) {
-		lab.IsInactive = lab.IsInactive || lab.MissingRounds >= InactivityRounds
+		lab.IsInactive = lab.IsInactiveNext()
 		lab.IsJoining = lab.IsJoining || config.Weight(lab.Participant) == 0
 	})
 	// The fault bound is assumed of whole rosters, so the earlier labs train alone only with the weights that they had as one.

@@ -107,6 +107,19 @@ func TestOnlyConsecutiveMissingEntriesOfARunningNetworkCount(t *testing.T) {
 	run.requireState(0, certificate.Active)
 }
 
+func TestDepartureMakesItsLabInactiveInTheNextRoundAndKeepsItsSession(t *testing.T) {
+	run, table := newActivityRun(t, 5, 0.1), make(certificate.Table, 5)
+	run.RoundContext = run.Advance(run.NewDecision(table, "", signing.Hash{}, certificate.Registration{Participant: 4, Round: 1, Generation: 1, Session: 7}))
+	run.requireState(4, certificate.Active)
+	table[4].Kind = certificate.Accept
+	decision := run.NewDecision(table, "", signing.Hash{}, certificate.NewDeparture(4, 2))
+	if weight := decision.Statement.Activity.Thresholds(run.Config).Weight; weight != 5 || decision.Sessions.Get(4) != 7 {
+		t.Fatalf("the round has threshold weight %d and sessions %v, expected 5 and the earlier ones", weight, decision.Sessions)
+	}
+	run.RoundContext = run.Advance(decision)
+	run.requireState(4, certificate.Inactive)
+}
+
 func TestDefaultThresholdsAreThoseOfAWholeRoster(t *testing.T) {
 	random, run := rand.New(rand.NewPCG(1, 2)), newActivityRun(t, 8, 0)
 	rosterWeights := map[int]bool{}

@@ -41,7 +41,7 @@ func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput si
 		BansDigest:       c.computeNextBans(table, nextConfig).Digest(networkID),
 		ConfigDigest:     c.Config.Digest,
 		NextConfigDigest: nextConfig.Digest,
-		Activity:         c.Activity.ApplyTable(c.Config, table),
+		Activity:         c.Activity.ApplyTable(c.Config, table).applyDepartures(c.Config, registrations),
 	}
 	if c.Config.Settings.Has(genesis.RuleSeed) {
 		statement.NextSeed = signing.NewMessage("seed", networkID).Uint64(c.Round).Hash(c.Seed).Hash(ticketOutput).Digest()

@@ -50,7 +50,9 @@ func (c RoundContext) computeNextSessions(registrations []Registration, nextConf
 	next := make(Sessions, len(c.Config.Members))
 	copy(next, c.Sessions)
 	for _, registration := range registrations {
-		next[registration.Participant] = registration.Session
+		if !registration.IsDeparture() {
+			next[registration.Participant] = registration.Session
+		}
 	}
 	for index, member := range c.Config.Members {
 		if nextMember := nextConfig.Members[index]; nextMember.Removed || nextMember.PublicKey != member.PublicKey {
@@ -72,6 +74,15 @@ type Registration struct {
 	Session    Session
 	Signature  signing.Signature
 }
+
+// NewDeparture returns the unsigned notice that participant is inactive after round. It is the least Registration, so a
+// process that starts in that round outranks it.
+func NewDeparture(participant genesis.Participant, round uint64) Registration {
+	return Registration{Participant: participant, Round: round}
+}
+
+// IsDeparture reports whether r is the result of NewDeparture. It names no session, and changes none.
+func (r Registration) IsDeparture() bool { return r.Session == 0 }
 
 // Compare orders the registrations of one participant, whatever their signatures. A round decides the greatest that it sees.
 func (r Registration) Compare(other Registration) int {

@@ -250,6 +250,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Proposal"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/departure:
+    post:
+      operationId: postDeparture
+      summary: Send the notice that the lab is inactive after the open round, until its next accepted update.
+      responses:
+        "200":
+          description: Full nodes have the notice. It has counted if that round's `activity` gives the lab `inactive`, or 30 `missing_rounds`.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [round], properties: {round: {$ref: "#/components/schemas/Count"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/delegation:
     put:
       operationId: putDelegation
@@ -275,7 +286,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/Round"}]
       responses:
         "200":
-          description: One element of `labs` per accepted update, and none if the round did not move the model.
+          description: One element of `labs` per accepted update of a lab that is not joining, and none if the round did not move the model.
           content:
             application/json:
               schema:

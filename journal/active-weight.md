@@ -24,6 +24,16 @@ adversary caused no `missing` entry in 32 simulated rounds each. The default of 
 
 Inactivity starts in the round after the 30th. The aggregate starts before the decision and is kept if the accepts agree, so it must not depend on whether an entry is `missing` or `rejected`.
 
+A lab's own notice needs agreement too:
+
+| Option | Why not |
+|---|---|
+| A flag in its last header | A lab whose trainer has stopped has no update to carry it |
+| A change that the lab approves alone | One per round, each a transition in every later document, and it could displace real votes |
+| **A registration without a session** | Chosen. The session slot already agrees on one signed record per lab and round |
+
+A stopping node sends none by itself, because every restart would then raise the faulty labs' share.
+
 A round still waits until its deadline for an inactive lab. Closing without it would lock it out whenever the others publish early.
 
 ## Where the state is

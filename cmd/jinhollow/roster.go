@@ -31,6 +31,7 @@ type rosterCommand struct {
 	Proposals rosterProposalsCommand `cmd:"" help:"List the pending proposals."`
 	Approve   rosterApproveCommand   `cmd:"" help:"Approve a pending proposal. An approval cannot be withdrawn."`
 	Delegate  rosterDelegateCommand  `cmd:"" help:"Approve the routine proposals that another full node approves, or revoke that."`
+	Leave     rosterLeaveCommand     `cmd:"" help:"Make this lab inactive until its next accepted update. It stays in the roster. Stop its trainer first."`
 }
 
 type rosterShowCommand struct {

@@ -1,12 +1,36 @@
 package api
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 )
+
+func init() { registerRoute("POST /v1/departure", (*Server).postDeparture) }
+
+// departureResult has the round for which full nodes have taken the notice.
+type departureResult struct {
+	Round uint64 `json:"round"`
+}
+
+func (s *Server) postDeparture(w http.ResponseWriter, r *http.Request) error {
+	round, err := s.node.SendDeparture(r.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, departureResult{round})
+}
+
+// SendDeparture is node.Node.SendDeparture.
+func (c *Client) SendDeparture(ctx context.Context) (round uint64, err error) {
+	var result departureResult
+	err = c.SendJSON(ctx, http.MethodPost, "/v1/departure", nil, &result)
+	return result.Round, err
+}
 
 // listActivityAlerts describes the labs that do not count in the step of the open round.
 func listActivityAlerts(status Status, config *genesis.Config) (alerts []string) {

@@ -12,7 +12,7 @@ import (
 type Tokens struct {
 	// Read permits GET requests.
 	Read string
-	// Train also permits publishing and scoring updates, and reporting losses.
+	// Train also permits publishing and scoring updates, reporting losses, and the lab's departure notice.
 	Train string
 	// Vote permits every request: proposals, approvals, pins and the recovery of a round.
 	Vote string
@@ -35,7 +35,7 @@ func getRequiredScope(method, target string) scope {
 		return scopeRead
 	}
 	target, _, _ = strings.Cut(target, "?")
-	for _, pattern := range []string{"PUT /v1/rounds/*/update", "PUT /v1/rounds/*/loss", "POST /v1/rounds/*/scores"} {
+	for _, pattern := range []string{"PUT /v1/rounds/*/update", "PUT /v1/rounds/*/loss", "POST /v1/rounds/*/scores", "POST /v1/departure"} {
 		if isMatch, _ := path.Match(pattern, method+" "+target); isMatch {
 			return scopeTrain
 		}

@@ -8,7 +8,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const joiningNote = "The lab was joining, so its update earned credit without entering the model."
+// JoiningNote describes an accepted update of a joining lab.
+const JoiningNote = "The lab was joining, so its update earned credit without entering the model."
 
 // Entry is one lab's credit for one round.
 type Entry struct {
@@ -47,7 +48,7 @@ func ListEntries(config *genesis.Config, document certificate.RoundDocument) []E
 			Reputation: float64(standing.Reputation) / certificate.FullReputation, Note: DescribeStanding(standing),
 		}
 		if value.Kind == certificate.Accept && document.Activity.Get(decision.Participant).IsJoining {
-			entries[index].Reputation, entries[index].Note = 0, joiningNote
+			entries[index].Reputation, entries[index].Note = 0, JoiningNote
 		}
 	}
 	return entries

@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -30,10 +33,11 @@ func TestFoundersTrainWhileAddedLabsStartOneByOne(t *testing.T) {
 			amendment.Add = append(amendment.Add, describeLab(w.AddLab(), false))
 		}
 		firstRound := applyAmendment(w, amendment, w.Labs[:3]...).FirstRound
+		var firstAccept uint64
 		for _, lab := range w.Labs[4:] {
 			lab.IsTraining = true
 			lab.Start()
-			w.WaitForAccept(lab)
+			firstAccept = cmp.Or(firstAccept, w.WaitForAccept(lab))
 			expected := lab.Index + 1
 			if 2*expected < labCount {
 				expected = 4
@@ -41,6 +45,9 @@ func TestFoundersTrainWhileAddedLabsStartOneByOne(t *testing.T) {
 			if count, _ := waitForNextStep(w); count != expected {
 				t.Fatalf("with %d running labs a step has %d contributions, expected %d", lab.Index+1, count, expected)
 			}
+		}
+		if report := nodetest.Must(w.Labs[0].Explain(w.Context, firstAccept, 4)); !strings.Contains(report.Summary, ledger.JoiningNote) {
+			t.Errorf("the explanation of a joining lab's accept is %q", report.Summary)
 		}
 		for round := firstRound; round <= w.Labs[0].GetStatus().FinalizedRound; round++ {
 			if record := nodetest.Must(w.Labs[0].GetRound(round)); !record.Decision.Statement.Activity.MovesModel(record.Config, record.Decision.Table) {

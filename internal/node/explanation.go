@@ -55,6 +55,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	}
 	if err == nil {
 		input.Value, input.Ban = &decided.Decision.Table[participant], n.getBan(participant)
+		input.IsJoining = decided.Decision.Statement.Activity.Get(participant).IsJoining
 	}
 	if err == nil && decided.Model != nil {
 		input.Standing = new(decided.Model.Statement.Standings.Get(participant))

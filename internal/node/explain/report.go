@@ -56,6 +56,8 @@ type Input struct {
 	Value *certificate.Value
 	// Standing is the lab's after the round, or nil until the model is certified.
 	Standing *certificate.Standing
+	// IsJoining says that the lab did not count in the round's aggregate.
+	IsJoining bool
 	// Ban is the participant's latest, which may be later than Round.
 	Ban certificate.Ban
 	// Record, which may be nil, came from the full node Source.
@@ -78,7 +80,9 @@ func BuildReport(input Input) Report {
 	if count := input.Config.Settings.GetFragmentCount(); count > 1 {
 		lines = append(lines, fmt.Sprintf("The round carries fragment %d of %d, as does round %d.", input.Config.FragmentIndex(input.Round), count, input.Round+uint64(count)))
 	}
-	if standing := input.Standing; standing != nil {
+	if input.IsJoining && input.Value.Kind == certificate.Accept {
+		lines, report.Reputation = append(lines, ledger.JoiningNote), new(0.0)
+	} else if standing := input.Standing; standing != nil {
 		report.Reputation = new(float64(standing.Reputation) / certificate.FullReputation)
 		if note := ledger.DescribeStanding(*standing); note != "" {
 			lines, advice = append(lines, note), cmp.Or(advice, standingAdvice)

@@ -16,7 +16,14 @@ func (h *History) applyTable(activity *reference.Activity, number uint64) refere
 	for _, decision := range h.rounds[number].document.Decisions {
 		reasons[decision.Participant] = decision.Reason
 	}
-	return activity.ApplyTable(config, availability.GetStripeCount(config), reasons)
+	round := activity.ApplyTable(config, availability.GetStripeCount(config), reasons)
+	// No document has the departure notices, and only a lab with an external trainer sends one.
+	for _, lab := range h.rounds[number].document.Activity.List() {
+		if lab.MissingRounds == certificate.InactivityRounds && h.scenario.HasExternalTrainer(int(lab.Participant)) {
+			activity.Labs[lab.Participant].MissingRounds = certificate.InactivityRounds
+		}
+	}
+	return round
 }
 
 // checkActivity compares the certified activity with the one that the tables give, for as long as the record has them.
