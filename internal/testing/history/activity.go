@@ -14,12 +14,14 @@ func (h *History) applyTable(activity *reference.Activity, number uint64) refere
 	config := h.GetConfig(number)
 	reasons := slices.Repeat([]string{certificate.Missing.String()}, len(config.Members))
 	for _, decision := range h.rounds[number].document.Decisions {
-		reasons[decision.Participant] = decision.Reason
+		if decision.Participant < genesis.Participant(len(reasons)) { // checkDocument reports any other.
+			reasons[decision.Participant] = decision.Reason
+		}
 	}
 	round := activity.ApplyTable(config, availability.GetStripeCount(config), reasons)
 	// No document has the departure notices, and only a lab with an external trainer sends one.
 	for _, lab := range h.rounds[number].document.Activity.List() {
-		if lab.MissingRounds == certificate.InactivityRounds && h.scenario.HasExternalTrainer(int(lab.Participant)) {
+		if lab.MissingRounds == certificate.InactivityRounds && int(lab.Participant) < len(reasons) && h.scenario.HasExternalTrainer(int(lab.Participant)) {
 			activity.Labs[lab.Participant].MissingRounds = certificate.InactivityRounds
 		}
 	}
