@@ -44,7 +44,9 @@ func (l LabActivity) State() LabState {
 }
 
 // IsInactiveNext reports whether a lab with l after a round's table starts the next round inactive.
-func (l LabActivity) IsInactiveNext() bool { return l.IsInactive || l.MissingRounds >= InactivityRounds }
+func (l LabActivity) IsInactiveNext() bool {
+	return l.IsInactive || l.MissingRounds >= InactivityRounds
+}
 
 // Activity holds the LabActivity of every member, and derives from all certified tables so far. It has one byte per
 // participant, without trailing zeros, so the zero value is that of a new network and a DecisionStatement stays comparable.

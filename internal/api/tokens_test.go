@@ -20,7 +20,8 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 			continue
 		case method == http.MethodGet:
 			allowed = append(allowed, tokens.Train, tokens.Read)
-		case route.pattern == "PUT /v1/rounds/{round}/update", route.pattern == "PUT /v1/rounds/{round}/loss", route.pattern == "POST /v1/rounds/{round}/scores":
+		case route.pattern == "PUT /v1/rounds/{round}/update", route.pattern == "PUT /v1/rounds/{round}/loss", route.pattern == "POST /v1/rounds/{round}/scores",
+			route.pattern == "POST /v1/departure":
 			allowed = append(allowed, tokens.Train)
 		}
 		for _, token := range []string{tokens.Read, tokens.Train, tokens.Vote} {
