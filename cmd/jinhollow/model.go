@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -61,7 +62,9 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 	writeOutput := replaceFile
 	if !c.Checkpoint && slices.ContainsFunc(network.Model.Tensors, func(tensor genesis.Tensor) bool { return tensor.Kind == genesis.Alias }) {
 		writeOutput = func(path string, weights io.Reader) (int64, error) {
-			return writeEditedWeights(path, weights, func(exported *safetensors.Files) (io.Reader, error) { return exported.FillAliases(), nil })
+			return writeEditedWeights(path, weights, func(exported *safetensors.Files) ([]safetensors.OutputFile, error) {
+				return []safetensors.OutputFile{{Name: filepath.Base(path), Reader: exported.FillAliases()}}, nil
+			})
 		}
 	}
 	if c.Template != "" {
@@ -92,8 +95,8 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		fmt.Sprintf("wrote the model after round %d to %s (%d bytes)\n", *c.Round, c.Output, byteCount))
 }
 
-// writeEditedWeights writes to path what edit makes of the downloaded weights.
-func writeEditedWeights(path string, weights io.Reader, edit func(exported *safetensors.Files) (io.Reader, error)) (int64, error) {
+// writeEditedWeights writes beside path the files that edit makes of the downloaded weights, and returns their size.
+func writeEditedWeights(path string, weights io.Reader, edit func(exported *safetensors.Files) ([]safetensors.OutputFile, error)) (totalBytes int64, _ error) {
 	downloadPath := path + "." + rand.Text() + ".download"
 	if _, err := replaceFile(downloadPath, weights); err != nil {
 		return 0, err
@@ -104,11 +107,21 @@ func writeEditedWeights(path string, weights io.Reader, edit func(exported *safe
 		return 0, err
 	}
 	defer exported.Close()
-	edited, err := edit(exported)
+	files, err := edit(exported)
 	if err != nil {
 		return 0, err
 	}
-	return replaceFile(path, showProgress(edited, "wrote", 0))
+	directory, _ := filepath.Split(path) // Cleaning it would change a path through a link.
+	progress := showProgress(nil, "wrote", 0)
+	for _, file := range files {
+		progress.Reader = file
+		byteCount, err := replaceFile(directory+file.Name, progress)
+		if err != nil {
+			return 0, err
+		}
+		totalBytes += byteCount
+	}
+	return totalBytes, nil
 }
 
 type modelRecipeCommand struct {

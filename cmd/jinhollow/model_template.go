@@ -10,17 +10,20 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 
 	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
-const publicDirectoryMode = 0o755
+const (
+	publicDirectoryMode = 0o755
+	// maxShardBytes is far below the size of file that the Hugging Face Hub takes.
+	maxShardBytes = 5_000_000_000
+)
 
 var privateKeyPattern = regexp.MustCompile(`-----BEGIN [A-Z ]*PRIVATE KEY-----\r?\n`)
 
-// writeModelDirectory creates a copy of the template directory that holds weights, and returns the size of its weight file.
+// writeModelDirectory creates a copy of the template directory that holds weights, and returns the size of its weight files.
 func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights io.Reader) (byteCount int64, err error) {
 	weightName, err := safetensors.FindWeightFile(c.Template)
 	if err != nil {
@@ -29,7 +32,7 @@ func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights
 	if err := os.Mkdir(outputDirectory, publicDirectoryMode); err != nil {
 		return 0, inputError{err}
 	}
-	byteCount, err = c.writeMergedWeights(filepath.Join(outputDirectory, strings.TrimSuffix(weightName, ".index.json")), weights)
+	byteCount, err = c.writeMergedWeights(filepath.Join(outputDirectory, weightName), weights)
 	if err == nil {
 		err = copyAuxiliaryFiles(c.Template, outputDirectory)
 	}
@@ -48,12 +51,12 @@ func (c *modelExportCommand) writeMergedWeights(path string, weights io.Reader) 
 		return 0, inputErrorf("--template: %w", err)
 	}
 	defer template.Close()
-	return writeEditedWeights(path, weights, func(exported *safetensors.Files) (io.Reader, error) {
+	return writeEditedWeights(path, weights, func(exported *safetensors.Files) ([]safetensors.OutputFile, error) {
 		merged, err := template.ReplaceWeights(exported)
 		if err != nil {
 			return nil, inputErrorf("--template %s: %w", c.Template, err)
 		}
-		return merged, nil
+		return merged.EncodeShards(filepath.Base(path), maxShardBytes), nil
 	})
 }
 

@@ -90,7 +90,7 @@ func TestExportOfDivergedCopiesIsTied(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, values, err := safetensors.Read(merged, equalTensors)
+	_, values, err := safetensors.Read(merged.EncodeShards("", 0)[0], equalTensors)
 	if expected := []float32{0, 1, 2, 3, 6, 7, 6, 7, 8, 9}; err != nil || !slices.Equal(values, expected) {
 		t.Errorf("export has %v (error %v), expected %v", values, err, expected)
 	}

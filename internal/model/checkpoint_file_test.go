@@ -176,3 +176,15 @@ func TestWeightsFileRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkImportBFloat16(b *testing.B) {
+	const parameterCount = 1 << 28
+	tensors := []genesis.Tensor{{Name: "weight", Shape: []int{1 << 14, parameterCount >> 14}}}
+	options := NewImportOptions(genesis.Settings{ProtocolVersion: genesis.ProtocolVersion, FragmentCount: 8})
+	for b.Loop() {
+		file := io.MultiReader(bytes.NewReader(safetensors.EncodeBfloat16Header(tensors)), io.LimitReader(zeroReader{}, 2*parameterCount))
+		if _, err := ImportInitialModel(file, options); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

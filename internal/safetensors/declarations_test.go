@@ -79,7 +79,7 @@ func TestAliasesAndLocalTensorsHaveDataOnlyInExports(t *testing.T) {
 	if _, values, err := Read(exported.FillAliases(), storedTensors[:3]); err != nil || !slices.Equal(values, []float32{7, 6, 7}) {
 		t.Errorf("the export has %v (error %v), expected [7 6 7]", values, err)
 	}
-	if _, values, err := Read(must(template.ReplaceWeights(exported)), storedTensors); err != nil || !slices.Equal(values, []float32{7, 6, 7, 4}) {
+	if _, values, err := Read(must(template.ReplaceWeights(exported)).EncodeShards("", 0)[0], storedTensors); err != nil || !slices.Equal(values, []float32{7, 6, 7, 4}) {
 		t.Errorf("the export with a template has %v (error %v), expected [7 6 7 4]", values, err)
 	}
 	if tensors, _, err := Read(exported.FillAliases(), nil); fmt.Sprint(tensors) != fmt.Sprint(declared) {

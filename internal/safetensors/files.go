@@ -219,10 +219,10 @@ func (f *Files) FillAliases() io.Reader {
 	return mergeTensors(tensors, f.declared)
 }
 
-// ReplaceWeights returns f as one safetensors file in which the tensors of exported replace the trained ones. A stored
+// ReplaceWeights returns f with the tensors of exported in place of the trained ones, while both are open. A stored
 // tensor that either declares an alias gets the values of its target, also if exported has values for it.
-func (f *Files) ReplaceWeights(exported *Files) (io.Reader, error) {
-	merged := Files{tensors: maps.Clone(f.tensors), declared: maps.Clone(f.declared)}
+func (f *Files) ReplaceWeights(exported *Files) (*Files, error) {
+	merged := &Files{tensors: maps.Clone(f.tensors), declared: maps.Clone(f.declared)}
 	for name, tensor := range exported.declared {
 		_, hasValues := exported.tensors[name] // OpenFiles takes a trained tensor that looks like a mask for a local one.
 		if tensor.Kind == genesis.Alias {
@@ -254,7 +254,7 @@ func (f *Files) ReplaceWeights(exported *Files) (io.Reader, error) {
 			merged.tensors[name] = target
 		}
 	}
-	return mergeTensors(merged.tensors, merged.declared), nil
+	return merged, nil
 }
 
 // mergeTensors returns one safetensors file. Wider dtypes come first, so that every tensor is aligned.

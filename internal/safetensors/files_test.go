@@ -3,6 +3,7 @@ package safetensors
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -80,12 +81,24 @@ func TestReplaceWeightsKeepsUntrainedTensors(t *testing.T) {
 	if err := Write(&exported, tensors, expected); err != nil {
 		t.Fatal(err)
 	}
-	merged := openContent(t, must(template.ReplaceWeights(openContent(t, &exported))))
-	_, weights, err := Read(merged.NewReader(), nil)
-	if err != nil || !slices.Equal(weights, expected) || !reflect.DeepEqual(merged.Untrained, template.Untrained) {
-		t.Errorf("weights are %v and untrained tensors %v (error %v)", weights, merged.Untrained, err)
+	replaced := must(template.ReplaceWeights(openContent(t, &exported)))
+	for _, test := range []struct {
+		weightName    string
+		maxShardBytes int64
+		isSharded     bool
+	}{{"model.safetensors.index.json", 1000, false}, {"model.safetensors", 8, true}, {"adapter_model.safetensors", 8, false}} {
+		directory, files := t.TempDir(), replaced.EncodeShards(test.weightName, test.maxShardBytes)
+		for _, file := range files {
+			must(0, os.WriteFile(directory+"/"+file.Name, must(io.ReadAll(file)), 0o600))
+		}
+		merged := must(OpenFiles(directory))
+		defer merged.Close()
+		_, weights, err := Read(merged.NewReader(), nil)
+		if err != nil || !slices.Equal(weights, expected) || !reflect.DeepEqual(merged.Untrained, template.Untrained) || len(files) > 1 != test.isSharded {
+			t.Errorf("%+v: %d files have weights %v and untrained tensors %v (error %v)", test, len(files), weights, merged.Untrained, err)
+		}
 	}
-	_, err = template.ReplaceWeights(openContent(t, bytes.NewReader(buildFile(smallHeader, expected[:3]))))
+	_, err := template.ReplaceWeights(openContent(t, bytes.NewReader(buildFile(smallHeader, expected[:3]))))
 	if err == nil || !strings.Contains(err.Error(), `tensor "c" is not in the network's model`) {
 		t.Errorf("error for another model is %v", err)
 	}

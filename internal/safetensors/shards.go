@@ -1,6 +1,7 @@
 package safetensors
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -89,4 +90,37 @@ func checkShardCount(paths []string) error {
 		}
 	}
 	return nil
+}
+
+// OutputFile is one file of a Hugging Face directory.
+type OutputFile struct {
+	Name string
+	io.Reader
+}
+
+// EncodeShards returns all stored tensors of f as the file weightName. If from_pretrained knows an index for that name and they
+// exceed maxShardBytes, it returns shards and then their index instead. A larger tensor has a shard of its own.
+func (f *Files) EncodeShards(weightName string, maxShardBytes int64) (files []OutputFile) {
+	weightName = strings.TrimSuffix(weightName, indexSuffix)
+	shards, shardBytes, totalBytes := []map[string]fileTensor{{}}, int64(0), int64(0)
+	for _, name := range slices.Sorted(maps.Keys(f.tensors)) {
+		size := f.tensors[name].getByteCount()
+		if shardBytes > 0 && shardBytes+size > maxShardBytes && slices.Contains(weightFileNames, weightName+indexSuffix) {
+			shards, shardBytes = append(shards, map[string]fileTensor{}), 0
+		}
+		shards[len(shards)-1][name], shardBytes, totalBytes = f.tensors[name], shardBytes+size, totalBytes+size
+	}
+	if len(shards) == 1 {
+		return []OutputFile{{weightName, mergeTensors(f.tensors, f.declared)}}
+	}
+	shardNames := map[string]string{}
+	for index, tensors := range shards {
+		shardName := fmt.Sprintf("%s-%05d-of-%05d.safetensors", strings.TrimSuffix(weightName, ".safetensors"), index+1, len(shards))
+		files = append(files, OutputFile{shardName, mergeTensors(tensors, f.declared)})
+		for name := range tensors {
+			shardNames[name] = shardName
+		}
+	}
+	index := marshalJSON(map[string]any{"metadata": map[string]int64{"total_size": totalBytes}, "weight_map": shardNames})
+	return append(files, OutputFile{weightName + indexSuffix, bytes.NewReader(index)})
 }
