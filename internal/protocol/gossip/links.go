@@ -65,9 +65,12 @@ func (r *Round) receivePing(p *peer, batch *Batch) {
 		sample = min(sample, previous+timing.RoundTripUnit)
 	}
 	r.topology.roundTrips[p.creator] = sample
+	if r.topology.getClaim(r.self, p.creator) == linkDown {
+		r.scheduleLinkReport()
+	}
 }
 
-// scheduleLinkReport runs when the round opens, and when a base link is lost. Trees do not change after the deadline (journal/dissemination.md).
+// scheduleLinkReport runs when the round opens, and when a base link is lost or returns. Trees do not change after the deadline (journal/dissemination.md).
 func (r *Round) scheduleLinkReport() {
 	r.reportTimer.Merge(r.now+r.timing.IdleTimeout, !r.topology.isComplete() && !r.deadlinePassed)
 }
@@ -114,7 +117,7 @@ func (r *Round) updateDelays(p *peer) {
 }
 
 // IsLost reports whether over two thirds of creator's base neighbours claim that their link to it is down. Faulty nodes can
-// rarely cause that, and it may be stale for the rest of the round in which creator returns.
+// rarely cause that. It may be stale after the deadline, and once those neighbours have signed all their link notes of the round.
 func (r *Round) IsLost(creator genesis.Creator) bool {
 	return 3*int(r.topology.downCounts[creator]) > 2*len(r.topology.GetNeighbors(creator))
 }

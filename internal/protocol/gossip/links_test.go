@@ -169,3 +169,23 @@ func TestOnlyChangedLinksAreReportedAgain(t *testing.T) {
 		}
 	}
 }
+
+// At a start, distant neighbours connect after the first link notes.
+func TestCreatorThatConnectsLateIsNoLongerLost(t *testing.T) {
+	n := newNetwork(t, 31)
+	for index := 1; index < len(n.nodes); index++ {
+		for _, other := range n.topology.GetNeighbors(genesis.Creator(index)) {
+			if other != 0 {
+				n.addPeer(index, int(other))
+			}
+		}
+	}
+	n.RunFor(4 * time.Second)
+	wasLost := n.nodes[1].IsLost(0)
+	for _, other := range n.topology.GetNeighbors(0) {
+		n.connect(0, int(other))
+	}
+	if n.RunFor(6 * time.Second); !wasLost || n.nodes[1].IsLost(0) {
+		t.Errorf("IsLost is %v before the links open and %v afterwards, expected true and false", wasLost, n.nodes[1].IsLost(0))
+	}
+}
