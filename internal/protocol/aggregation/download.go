@@ -15,12 +15,13 @@ import (
 const (
 	// extraPeerCount is the number of full nodes, besides the neighbours, that a slow download calls at one time.
 	extraPeerCount = 4
-	// lightWindowBytes is a light node's first window. All light nodes start together, so a larger one queues for over a
-	// second at the slowest full nodes.
-	lightWindowBytes = 3 * ChunkBytes
-	// fullWindowBytes is a full node's. It holds a sixteenth of a 20 MB aggregate, which is what each neighbour has to supply
-	// among 600 full nodes, so that takes one round trip.
-	fullWindowBytes = 6 * ChunkBytes
+	// A peer's first window is initialTotalChunks divided by the number of full nodes, within these bounds. With larger ones,
+	// all nodes of a large network request their parts from the first few announcers.
+	initialTotalChunks, minInitialChunks, maxInitialChunks = 24, 2, 6
+	// maxWindowBytes is the transport's limit on concurrent calls.
+	maxWindowBytes = 16 * ChunkBytes
+	// A light node's search for other sources waits for 3/2 of the time that the full nodes need for all, up to maxSearchDelayFactor times PollInterval.
+	maxSearchDelayFactor = 4
 	// A light node's first requests to all its sources are about firstRequestBytes, or half of a smaller aggregate.
 	firstRequestBytes = 8 * ChunkBytes
 )
@@ -77,36 +78,10 @@ type flowControl struct {
 	lastExtraCallAt, extraCallLifetime time.Duration
 }
 
-// estimateQueueTime returns the time in which the full nodes' declared capacities answer the first requests of all light nodes for an
-// aggregate. A request that is repeated sooner only lengthens the queues (journal/bugs/bug-late-model-behind-slow-full-nodes.md).
-func estimateQueueTime(config *genesis.Config) time.Duration {
-	lightCount, totalMbit := 0, 0.0
-	for index := range config.Members {
-		if id := genesis.Participant(index); config.IsFull(id) {
-			totalMbit += config.CapacityMbit(id)
-		} else if config.IsActive(id) {
-			lightCount++
-		}
-	}
-	aggregateBits := config.Settings.GetResultBits() * config.Model.ParameterCount() / config.Settings.GetFragmentCount()
-	bitCount := min(8*firstRequestBytes, float64(aggregateBits)/2)
-	return time.Duration(min(float64(lightCount)*bitCount/totalMbit*float64(time.Microsecond), float64(time.Hour)))
-}
-
-func (m *Machine) getInitialWindowBytes() int {
-	switch {
-	case m.isFull:
-		return fullWindowBytes
-	case estimateQueueTime(m.peerConfig) > m.timing.RequestTimeout:
-		return ChunkBytes
-	}
-	return lightWindowBytes
-}
-
-func (m *Machine) newFlowControl(initialWindowBytes int) *flowControl {
-	// The largest window is the transport's limit on concurrent calls.
+func (m *Machine) newFlowControl(fullNodeCount int) *flowControl {
+	initialWindowBytes := min(max(initialTotalChunks/fullNodeCount, minInitialChunks), maxInitialChunks) * ChunkBytes
 	options := fetch.Options{
-		MinWindowBytes: ChunkBytes, InitialWindowBytes: initialWindowBytes, MaxWindowBytes: 16 * ChunkBytes,
+		MinWindowBytes: ChunkBytes, InitialWindowBytes: initialWindowBytes, MaxWindowBytes: maxWindowBytes,
 		QueueDelay: m.timing.MaxRoundTrip, MinTimeout: m.timing.RequestTimeout, KeepsOverdue: true,
 		Backoff: fetch.Backoff{Min: m.timing.MinRetryDelay, Max: m.timing.PollInterval},
 	}
@@ -120,6 +95,7 @@ type downloader struct {
 	// order holds the values of downloads, by the time of their start or last failure.
 	order               []*download
 	flow, retrievalFlow *flowControl
+	lightLoad           lightLoad
 	// receivedAt is when the last chunk arrived, and retrievedAt when the last one of a retrieval did.
 	receivedAt, retrievedAt time.Duration
 	// behindSince is when the first chunk arrived since the node last lacked at most the newest certified model.
@@ -138,7 +114,7 @@ type downloader struct {
 
 func (m *Machine) newDownloader() downloader {
 	return downloader{
-		downloads: map[Blob]*download{}, flow: m.newFlowControl(fullWindowBytes), retrievalFlow: m.newFlowControl(fullWindowBytes),
+		downloads: map[Blob]*download{}, flow: m.newFlowControl(1), retrievalFlow: m.newFlowControl(1),
 		refusingPeers: map[genesis.Participant]bool{}, openCallCounts: map[genesis.Participant]int{}, expiredCallCounts: map[genesis.Participant]int{},
 	}
 }
@@ -341,17 +317,25 @@ func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
 
 // selectPeer returns the peer with the most room in its window, among those that may be asked for d.
 func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Participant, ok bool) {
-	bestCapacity := 0
+	bestCapacity, sources, load, searchDelay := 0, m.announcer.sources, &m.downloader.lightLoad, m.timing.PollInterval
+	// All light nodes request these parts together. Their windows would grow into long queues at the slowest full nodes before any of them saw a delay.
+	isShared := !m.isFull && load.config != nil && d.blob.Kind == BlobPart && d.blob.Round >= m.certifiedRound
+	if isShared {
+		searchDelay = min(max(load.estimateServeTime(load.aggregateBits)*3/2, searchDelay), maxSearchDelayFactor*searchDelay)
+	}
 	considerPeer := func(peer genesis.Participant) {
-		if capacity := flow.GetCapacity(m.now, peer); capacity > bestCapacity {
+		capacity := flow.GetCapacity(m.now, peer)
+		if isShared && m.peerConfig.IsFull(peer) {
+			capacity = min(capacity, load.getShareBytes(peer, len(sources), m.timing.MaxLossDelay())-flow.GetPendingBytes(peer))
+		}
+		if capacity > bestCapacity {
 			best, bestCapacity = peer, capacity
 		}
 	}
-	sources := m.announcer.sources
 	// On overloaded links all light nodes find the same sources slow, so a long download needs those too.
 	isAvoided := func(s *source) bool { return m.now < d.startedAt+m.timing.CallTimeout && m.isSlow(s.id) }
 	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) && !isAvoided(s) })
-	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+m.timing.PollInterval))
+	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+searchDelay))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
 		if isAvoided(s) && (isAnnounced || !isSearching) {

@@ -143,11 +143,11 @@ func (m *Machine) SetHead(now time.Duration, certifiedRound uint64, decision *ce
 func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config, otherSources []genesis.Participant) {
 	m.markDirty(now)
 	self, isMember := config.FindParticipant(m.options.Key)
-	isFirstConfig := m.peerConfig == nil
-	if m.peerConfig, m.isFull = config, isMember && config.IsFull(self); isFirstConfig {
-		m.downloader.flow = m.newFlowControl(m.getInitialWindowBytes())
+	if m.peerConfig == nil {
+		m.downloader.flow = m.newFlowControl(len(config.FullNodes))
 	}
-	m.downloader.flow.SetMinTimeout(min(max(estimateQueueTime(config), m.timing.RequestTimeout), m.timing.CallTimeout))
+	m.peerConfig, m.isFull, m.downloader.lightLoad = config, isMember && config.IsFull(self), newLightLoad(config)
+	m.downloader.flow.SetMinTimeout(min(max(m.downloader.lightLoad.estimateQueueTime(), m.timing.RequestTimeout), m.timing.CallTimeout))
 	sources := slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.FullNodes, otherSources))))
 	others := slices.DeleteFunc(sources, func(peer genesis.Participant) bool { return isMember && peer == self })
 	m.downloader.rotation, m.downloader.extraPeers = fetch.NewRotation(others, m.options.Random), nil
