@@ -55,7 +55,7 @@ class SyntheticClient(jinhollow.Client):
         return jinhollow.Status(number, "open", number - 1, "", 3600, 0, False, fragment_hashes=hashes, **times)
 
     def get_json(self, path: str, wait: float = 0) -> Any:
-        model = {"tensors": [{"name": name, "shape": shape} for name, shape in self._shapes.items()]}
+        model = {"tensors": [{"name": name, "shape": shape} for name, shape in self._shapes.items()], "recipe_hash": ""}
         network = {"settings": {"state": "running"}, "members": [{}], "model": model, "round_period_seconds": 3600}
         return network | {"fragments": list(map(self._list_rows, range(self._fragment_count))), "tensors": []}
 

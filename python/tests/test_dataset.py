@@ -32,7 +32,9 @@ from jinhollow.shard import Roster, read_roster, take_selected_shard
 
 def list_share(round_number: int, roster: Roster, item_count: int, round_size: int, **options: int) -> list[int]:
     (dataset := RoundDataset(range(item_count), round_size, **options)).set_round(round_number, roster)
-    return list(itertools.islice(dataset, len(roster.compute_share(round_size)) // options.get("rank_count", 1)))
+    return list(
+        itertools.islice(dataset, len(roster.compute_share(round_size, item_count)) // options.get("rank_count", 1))
+    )
 
 
 @pytest.mark.quick
@@ -56,6 +58,24 @@ def test_rounds_of_an_epoch_partition_items_in_proportion_to_changing_weights() 
                 items += share
         epochs.append(items)
     assert sorted(epochs[0]) == sorted(epochs[1]) == list(range(1000)) and set(epochs[0][:200]) != set(epochs[1][:200])
+
+
+@pytest.mark.quick
+def test_active_labs_divide_the_round_and_idle_ones_stay_disjoint() -> None:
+    generator = random.Random(0)
+    for round_number in range(1, 200):
+        weights = tuple(generator.choice((1, 3, 10)) for _ in range(6))
+        idle = frozenset(generator.sample(range(6), generator.randrange(7)))
+        round_size, active_weight = generator.choice((100, 300, 1000)), sum(weights) - sum(weights[one] for one in idle)
+        shares = [list_share(round_number, Roster(weights, lab, idle), 1000, round_size) for lab in range(6)]
+        assert len({item for share in shares for item in share}) == sum(map(len, shares))
+        assert all(
+            abs(len(share) * sum(weights) / sum(map(len, shares)) - weight) < 1
+            for share, weight in zip(shares, weights, strict=True)
+        )
+        if round_size * sum(weights) <= 1000 * active_weight:
+            active_items = {item for lab in range(6) if lab not in idle for item in shares[lab]}
+            assert active_items == set(list_share(round_number, Roster((1,), 0), 1000, round_size))
 
 
 @pytest.mark.quick
@@ -142,7 +162,7 @@ def test_bad_arguments_are_named() -> None:
 @pytest.mark.quick
 def test_shards_partition_data_among_members_that_train() -> None:
     members = [{}, {"removed": True}, {"weight": 0}, {"weight": 8}, {}]
-    shards = [read_roster(members, participant).compute_shard() for participant in (0, 3, 4)]
+    shards = [read_roster({"members": members}, participant).compute_shard() for participant in (0, 3, 4)]
     assert [shard.select_items(list(range(7))) for shard in shards] == [[0, 3, 6], [1, 4], [2, 5]]
     assert (take_selected_shard(), take_selected_shard()) == (shards[-1], None)
 

@@ -32,7 +32,7 @@ def test_scheduler_needs_lab_and_overrides_checkpoint() -> None:
     checkpoint, (scheduler, factors) = job.optimizer.state_dict(), record_rates(job.optimizer)
     with pytest.raises(ValueError, match="pass it to Lab"):
         job.run_steps(1)
-    scheduler.set_model_step_count(2)
+    scheduler.set_progress(2)
     job.optimizer.load_state_dict(checkpoint)
     scheduler.load_state_dict({"last_epoch": 7})
     job.run_steps(1)
@@ -44,7 +44,7 @@ def test_added_parameter_group_follows_schedule() -> None:
     scheduler, _ = record_rates(optimizer := Job().optimizer)
     optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 1})
     for step_count in (1, 2):
-        scheduler.set_model_step_count(step_count)
+        scheduler.set_progress(step_count)
     assert scheduler.get_last_lr() == [0.003 / 4, 1 / 4]
 
 

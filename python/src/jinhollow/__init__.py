@@ -4,9 +4,16 @@ from pathlib import Path
 
 from jinhollow.client import Client, Status
 from jinhollow.dataset import RoundDataset
-from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
+from jinhollow.errors import (
+    ApiError,
+    LabRemovedError,
+    ModelMismatchError,
+    RecipeChangedError,
+    RunEndedError,
+    UnsupportedError,
+)
 from jinhollow.lab import Lab, Timings
-from jinhollow.messages import RoundResult
+from jinhollow.messages import Recipe, RoundResult
 from jinhollow.scheduler import RoundScheduler
 from jinhollow.shard import Shard
 from jinhollow.waiter import get_shard
@@ -19,6 +26,8 @@ __all__ = [
     "Lab",
     "LabRemovedError",
     "ModelMismatchError",
+    "Recipe",
+    "RecipeChangedError",
     "RoundDataset",
     "RoundResult",
     "RoundScheduler",

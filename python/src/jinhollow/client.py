@@ -47,6 +47,14 @@ class Status:
     last_rollback_unknown: bool = False
     fragment: int = 0
     fragment_hashes: Sequence[str] = ()
+    recipe_hash: str = ""
+    recipe_round: int = 1
+    next_recipe: Any = None
+
+    @property
+    def rollback_round(self) -> int:
+        """The last round that ended with a rollback, or 0."""
+        return int(self.last_rollback["agreed_round"]) if self.last_rollback else 0
 
 
 def _check_header(response: HTTPResponse) -> None:
@@ -94,9 +102,10 @@ class Client:
         """Return the network id, the settings and roster in force, and the model's tensor list."""
         return self.get_json("/v1/network")
 
-    def get_recipe(self, wait: float = 30) -> bytes:
-        """Return the recipe file to which the genesis file commits."""
-        return self._send("GET", f"/v1/recipe?wait={wait:f}s", wait=wait)
+    def get_recipe(self, wait: float = 30, *, round_number: int = 0) -> bytes:
+        """Return the recipe of a round, by default the open one."""
+        query = f"&round={round_number}" if round_number else ""
+        return self._send("GET", f"/v1/recipe?wait={wait:f}s{query}", wait=wait)
 
     def get_round(self, round_number: int, wait: float = 0) -> Any:
         """Return the round document."""

@@ -1,17 +1,21 @@
 """Divides a data set among the labs anew in each round."""
 
 import hashlib
+import math
 from collections.abc import Iterator
 from typing import Any
 
 import torch
 from torch.utils.data import IterableDataset, get_worker_info
 
+from jinhollow.messages import Recipe
 from jinhollow.reporter import logger
 from jinhollow.shard import Roster
 
 _FEISTEL_ROUND_COUNT = 4
 _MAX_WORKER_COUNT = 1024
+_MAX_RECIPE_BYTES = 1 << 20
+_HEADER_LENGTH = 6
 
 
 def permute_index(index: int, count: int, key: str) -> int:
@@ -34,7 +38,8 @@ class RoundDataset(IterableDataset[Any]):
     roster alone, so a lab that joins or restarts needs no state. The first three arguments must be equal at all labs.
 
     Args:
-        items: Anything with a length and an integer index, such as a list, a tensor or a datasets.Dataset.
+        items: Anything with a length and an integer index, such as a list, a tensor or a datasets.Dataset. With
+            `follows_recipe`, a function that returns that for a Recipe. Each worker of a DataLoader calls it too.
         items_per_round: The sum of a round's shares. Consecutive rounds then get different items until an epoch is
             complete. None makes each round an epoch. A lab that exhausts its share repeats it.
         seed: Selects the order of the items.
@@ -49,15 +54,19 @@ class RoundDataset(IterableDataset[Any]):
         seed: int = 0,
         rank: int | None = None,
         rank_count: int | None = None,
+        follows_recipe: bool = False,
     ) -> None:
         self._items, self._seed, self._ranks = items, seed, (rank, rank_count)
-        self._round_size = len(items) if items_per_round is None else items_per_round
-        if not 1 <= self._round_size <= len(items):
-            raise ValueError(f"items_per_round is {self._round_size}, expected 1 to the {len(items)} of items")
+        self.follows_recipe, self._load_items, self._max_round_size = follows_recipe, items, items_per_round
+        self._recipe = None if follows_recipe else Recipe(b"")  # that of _items
+        item_count = math.inf if follows_recipe else len(items)
+        if not 1 <= (round_size := item_count if items_per_round is None else items_per_round) <= item_count:
+            raise ValueError(f"items_per_round is {round_size}, expected 1 to the {item_count} of items")
         if self._ranks != (None, None) and (rank is None or not 0 <= rank < (rank_count or 0)):
             raise ValueError(f"rank is {rank} and rank_count is {rank_count}, expected 0 <= rank < rank_count")
-        # In memory that a rank shares with its workers: the round, start and stop, and then for each worker its last
-        # round and the number of its items in that round, so that a new iterator continues the share.
+        # In memory that a rank shares with its workers: the round, the share's start and stop, and the recipe's length,
+        # first_round and first_step_count. Then for each worker its last round and
+        # the number of its items in that round, so that a new iterator continues the share.
         self._share: torch.Tensor | None = None
         self._given_rank_count, self._has_shared_batches = rank_count, False
 
@@ -74,17 +83,34 @@ class RoundDataset(IterableDataset[Any]):
         if self._ranks == (None, None):
             self._ranks = rank, rank_count
 
-    def set_round(self, round_number: int, roster: Roster) -> None:
+    def set_round(self, round_number: int, roster: Roster, recipe: Recipe | None = None) -> None:
         """Switch every iterator, also those of a DataLoader's workers, to the share of `round_number`."""
-        share = roster.compute_share(self._round_size)
+        self._switch_recipe(recipe := recipe if recipe and self.follows_recipe else Recipe(b""))
+        share = roster.compute_share(self._round_size, len(self._items))
         if not share and roster.weights[roster.participant]:
             raise ValueError(f"a round has {self._round_size} items, of which this lab's weight gives it none")
         if self._share is None:
-            self._share = torch.zeros(3 + 2 * _MAX_WORKER_COUNT, dtype=torch.int64, device="cpu").share_memory_()
+            self._share = torch.zeros(
+                _HEADER_LENGTH + 2 * _MAX_WORKER_COUNT, dtype=torch.int64, device="cpu"
+            ).share_memory_()
+            byte_count = _MAX_RECIPE_BYTES if self.follows_recipe else 1
+            self._recipe_bytes = torch.empty(byte_count, dtype=torch.uint8, device="cpu").share_memory_()
         if share:  # A removed lab still loads its last model.
             self._share[0] = 0  # A reader waits while the round is 0.
-            self._share[1], self._share[2] = share.start, share.stop
+            header = [share.start, share.stop, len(recipe.content), recipe.first_round, recipe.first_step_count]
+            self._share[1:_HEADER_LENGTH].numpy()[:] = header
+            self._recipe_bytes.numpy()[: len(recipe.content)] = memoryview(recipe.content)
             self._share[0] = round_number
+
+    @property
+    def _round_size(self) -> int:
+        return min(self._max_round_size or len(self._items), len(self._items))
+
+    def _switch_recipe(self, recipe: Recipe) -> None:
+        if recipe != self._recipe:
+            if not len(items := self._load_items(recipe)):
+                raise ValueError(f"the data set has no items for the recipe of round {recipe.first_round}")
+            self._items, self._recipe = items, recipe
 
     def __iter__(self) -> Iterator[Any]:
         if self._share is None:
@@ -96,11 +122,16 @@ class RoundDataset(IterableDataset[Any]):
                 "use DataLoader(items, sampler=RoundDataset(range(len(items)), ...)), or num_workers=0"
             )
         worker_index, worker_count = (worker.id, worker.num_workers) if worker else (0, 1)
-        progress = self._share[3:].view(-1, 2)[worker_index].numpy()
+        progress = self._share[_HEADER_LENGTH:].view(-1, 2)[worker_index].numpy()
         while True:
-            round_number, start, stop = self._share[:3].tolist()
-            epoch, round_index = divmod(round_number - 1, len(self._items) // self._round_size)
-            while round_number and int(self._share[0]) == round_number:
+            round_number = int(self._share[0])
+            start, stop, byte_count, first_round, first_step_count = self._share[1:_HEADER_LENGTH].tolist()
+            recipe = Recipe(self._recipe_bytes[:byte_count].numpy().tobytes(), first_round, first_step_count)
+            if not round_number or int(self._share[0]) != round_number:
+                continue
+            self._switch_recipe(recipe)
+            epoch, round_index = divmod(round_number - first_round, len(self._items) // self._round_size)
+            while int(self._share[0]) == round_number:
                 item_count = int(progress[1]) if progress[0] == round_number else 0
                 progress[:] = round_number, item_count + 1
                 position = rank + rank_count * (worker_index + worker_count * item_count)
@@ -111,5 +142,5 @@ class RoundDataset(IterableDataset[Any]):
                     )
                 if pass_index:
                     offset = permute_index(offset, stop - start, f"{self._seed}/{round_number}/{pass_index}")
-                offset += round_index * self._round_size + start
+                offset = (round_index * self._round_size + start + offset) % len(self._items)
                 yield self._items[permute_index(offset, len(self._items), f"{self._seed}/{epoch}")]

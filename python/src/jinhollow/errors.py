@@ -28,3 +28,11 @@ class RunEndedError(Exception):
 
 class LabRemovedError(Exception):
     """The labs voted to remove this lab from the roster, or to give it weight 0, so no further update of it counts."""
+
+
+class RecipeChangedError(Exception):
+    """The labs voted for another recipe, and nothing that the Lab was given follows the recipe."""
+
+
+FinalError = RunEndedError | LabRemovedError | RecipeChangedError
+"""A step raises these after it has loaded the last model."""

@@ -2,12 +2,11 @@
 
 import functools
 import math
-import os
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
 from torch.utils.hooks import RemovableHandle
@@ -22,7 +21,6 @@ from jinhollow.masters import MASTER_WEIGHTS_ADVICE, MasterLookup, MasterWeights
 from jinhollow.messages import Round
 from jinhollow.monitor import Checksums, WeightMonitor
 from jinhollow.optimizers import Optimizers
-from jinhollow.recipe import check_recipe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
 from jinhollow.tensors import (
@@ -64,8 +62,6 @@ class ModelOptions:
     local: Collection[str]
     ties: Mapping[str, str]
     master_weights: MasterLookup | None
-    recipe: bytes | None
-    model_directory: str | os.PathLike[str] | None
 
 
 class _Write(NamedTuple):
@@ -107,12 +103,8 @@ class WeightExchange:
         self._rescaling_modules = find_rescaling_modules(model)
         undo_rescaling(self._rescaling_modules)
 
-        def fetch_network() -> Any:
-            assert waiter
-            check_recipe(waiter, model, options.recipe, options.model_directory)
-            return waiter.retry_request(waiter.client.get_network)
-
-        network = self._control.call_on_leader(fetch_network)
+        network = self._control.call_on_leader(lambda: waiter and waiter.retry_request(waiter.client.get_network))
+        assert network
         manifest = Manifest.parse_tensors(network["model"]["tensors"]).add_ties(options.ties)
         declared = self._control.call_deferred(DeclaredTensors, model, manifest, options.local)
         self._control.raise_deferred_error()

@@ -18,13 +18,14 @@ from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
 from jinhollow.dataset import RoundDataset
-from jinhollow.errors import LabRemovedError, RunEndedError
+from jinhollow.errors import FinalError
 from jinhollow.exchange import Load, ModelOptions, WeightExchange
 from jinhollow.leader import Leader
 from jinhollow.masters import MasterLookup
-from jinhollow.messages import Round, RoundResult
+from jinhollow.messages import Recipe, Round, RoundResult
 from jinhollow.optimizers import Optimizers
 from jinhollow.probe import Probe, Scorer
+from jinhollow.recipe import check_commitment, check_recipe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
 from jinhollow.schedule import Action, Options, Schedule
@@ -113,6 +114,8 @@ class Lab:
         close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
             does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
+        on_recipe: Called on every rank with the Recipe of the first round, and before the first step of each other one.
+            Without it, or a dataset or scheduler that follows the recipe, a change raises RecipeChangedError.
         model_directory: The Hugging Face directory with the tokenizer, if `model` was not loaded from it.
         client: The node's API. The default is configured by environment variables; see Client.
         process_group: The ranks that form this lab. The default is the group of DistributedDataParallel, or all ranks.
@@ -140,6 +143,7 @@ class Lab:
         probe: bool = True,
         close_timeout: float | None = None,
         recipe: bytes | None = None,
+        on_recipe: Callable[[Recipe], object] | None = None,
         model_directory: str | os.PathLike[str] | None = None,
         client: Client | None = None,
         process_group: "torch.distributed.ProcessGroup | None" = None,
@@ -154,6 +158,9 @@ class Lab:
         """The last round for which a step took an update, or 0."""
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
+        self.recipe: Recipe | None = None
+        """That of `round`, if the Lab follows the recipe."""
+        self._on_recipe, self._model_directory = on_recipe, model_directory
         self._selected_shard, self._has_loaded_certified_weights = take_selected_shard(), False
         self._evaluate, self._log_metrics, self._dataset = evaluate, log_metrics, dataset
         self._schedulers = list(map(unwrap_scheduler, scheduler if isinstance(scheduler, Sequence) else [scheduler]))
@@ -174,7 +181,14 @@ class Lab:
         watcher.add_owner(self._close_after_signal)
         try:
             waiter = wait_until_current(self._control, client)
-            model_options = ModelOptions(local, ties or {}, master_weights, recipe, model_directory)
+            recipe_hash = self._control.call_on_leader(
+                lambda: check_recipe(waiter, self._model, recipe, model_directory) if waiter else ""
+            )
+            followers = [dataset, *self._schedulers]
+            follows_recipe = bool(on_recipe) or any(getattr(one, "follows_recipe", False) for one in followers)
+            if follows_recipe and recipe is not None:
+                raise ValueError("recipe permits only one recipe, but on_recipe, dataset or scheduler follows each")
+            model_options = ModelOptions(local, ties or {}, master_weights)
             self._exchange = WeightExchange(self._optimizers, replicas, waiter, self._invalidate_weights, model_options)
             self._transfers, fragments, scorer = self._exchange.transfers, self._exchange.fragments, None
             self._exchange.load_frozen_tensors(waiter)
@@ -187,7 +201,13 @@ class Lab:
                     steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout
                 )
                 scorer = Scorer(waiter.client, fragments)
-                synchronizer = Synchronizer(waiter, self._transfers, scorer, counts_steps=bool(self._schedulers))
+                synchronizer = Synchronizer(
+                    waiter,
+                    self._transfers,
+                    scorer,
+                    None if follows_recipe else recipe_hash,
+                    counts_steps=bool(self._schedulers),
+                )
                 self._leader = Leader(Schedule(options, len(fragments)), synchronizer)
             trained = self._exchange.tensors.list_trained_parameters()
             self._probe = Probe(trained, fragments, replicas, scorer) if probe else None
@@ -410,8 +430,8 @@ class Lab:
         try:
             return self._control.raise_deferred_error(watcher.poll_signal())
         except Exception as error:
-            # These two follow a complete load.
-            self._has_loaded_certified_weights &= isinstance(error, RunEndedError | LabRemovedError)
+            # These follow a complete load.
+            self._has_loaded_certified_weights &= isinstance(error, FinalError)
             raise
 
     def _call_leader(self, method: Callable[..., _Result], *arguments: object) -> _Result | None:
@@ -459,10 +479,12 @@ class Lab:
 
     def _follow_round(self, open_round: Round) -> None:
         shard = open_round.roster.compute_shard()
+        if open_round.recipe:
+            self._control.call_deferred(self._follow_recipe, open_round.recipe)
         for scheduler in self._schedulers:
-            self._control.call_deferred(scheduler.set_model_step_count, open_round.model_step_count)
+            self._control.call_deferred(scheduler.set_progress, open_round.model_step_count, open_round.recipe)
         if self._dataset is not None:
-            self._control.call_deferred(self._dataset.set_round, self.round, open_round.roster)
+            self._control.call_deferred(self._dataset.set_round, self.round, open_round.roster, open_round.recipe)
         elif self._loaded_round and shard != self.shard and self._leader:
             message = (
                 "round %d: lab.shard is now %s; data from an earlier shard is another lab's too, so use RoundDataset"
@@ -471,6 +493,14 @@ class Lab:
         if self._probe:
             self._probe.open_round(self.round)
         self._loaded_round, self.shard = self.round, shard
+
+    def _follow_recipe(self, recipe: Recipe) -> None:
+        if recipe != self.recipe and self._on_recipe:
+            self._on_recipe(recipe)
+        if self.recipe not in (None, recipe) and self._leader:
+            logger.info("round %d: training continues with the recipe of round %d", self.round, recipe.first_round)
+            check_commitment(recipe.content, self._model, self._model_directory)
+        self.recipe = recipe
 
     def _evaluate_model(self, evaluate: Callable[[nn.Module, int], Evaluation], load: Load) -> BaseException | None:
         """Return the exception that this rank raises once the load is complete."""

@@ -38,7 +38,7 @@ class LabCallback(BaseCallback, Callback):
         if (dataset := self._options.get("dataset")) is not None:
             control = ControlGroup(self._options.get("process_group") or find_default_group())
             dataset.set_default_rank(control.rank, control.rank_count)
-            dataset.set_round(*fetch_round(control, self._options.get("client")))
+            dataset.set_round(*fetch_round(control, self._options.get("client"), needs_recipe=dataset.follows_recipe))
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         for callback in cast(Any, trainer).callbacks:

@@ -27,6 +27,17 @@ class RoundResult:
 
 
 @dataclass(frozen=True)
+class Recipe:
+    """What the labs train from `first_round` on."""
+
+    content: bytes
+    """The recipe file. It is empty if the run has none."""
+    first_round: int = 1
+    first_step_count: int = field(default=0, compare=False)
+    """The outer steps in the model from which the recipe started, or in an earlier one after a rollback."""
+
+
+@dataclass(frozen=True)
 class Round:
     """A round whose bases, the certified weights of each fragment, have been downloaded."""
 
@@ -41,6 +52,8 @@ class Round:
     """The last round that ended with a rollback, or 0."""
     model_step_count: int = 0
     """The outer steps from which the base descends. It is fetched only for a RoundScheduler."""
+    recipe: Recipe | None = None
+    """It is fetched only for a Lab that follows it."""
 
     @property
     def fragment_index(self) -> int:

@@ -34,27 +34,33 @@ _PEFT_WRAPPER = re.compile(r"\.(base_layer|token_adapter)(?=\.)")
 
 def check_recipe(
     waiter: NodeWaiter, model: nn.Module, expected_recipe: bytes | None, model_directory: str | os.PathLike[str] | None
-) -> None:
-    """Raise ValueError unless the network has `expected_recipe`, and ModelMismatchError if `model` contradicts it."""
+) -> str:
+    """Return the hash of the network's recipe, after check_commitment. Raise ValueError unless it is `expected_recipe`."""
     description = waiter.retry_request(waiter.client.get_network)["model"]
     if expected_recipe is not None:
         recipe_hash = hashlib.sha256(expected_recipe).hexdigest()
         if recipe_hash != description["recipe_hash"]:
             raise ValueError(f"recipe has SHA-256 {recipe_hash}, expected the network's {description['recipe_hash']}")
-    pretrained, adapter = _find_trained_model(model)
-    if pretrained is None or not description.get("recipe_bytes"):
-        return
     try:
-        encoded = expected_recipe or waiter.retry_request(waiter.client.get_recipe)
-        commitment = json.loads(encoded, object_hook=_decode_float)["huggingface"]
+        if _find_trained_model(model)[0] is not None and description.get("recipe_bytes"):
+            check_commitment(expected_recipe or waiter.retry_request(waiter.client.get_recipe), model, model_directory)
     except ApiError as error:
         if error.code != "not_found":
             raise
         logger.warning("the model's configuration is not checked, because no node has supplied the recipe: %s", error)
-        return
+    return str(description["recipe_hash"])
+
+
+def check_commitment(recipe: bytes, model: nn.Module, model_directory: str | os.PathLike[str] | None) -> None:
+    """Raise ModelMismatchError if `model` contradicts the key "huggingface" of `recipe`."""
+    pretrained, adapter = _find_trained_model(model)
+    try:
+        commitment = json.loads(recipe, object_hook=_decode_float)["huggingface"]
     except (ValueError, KeyError, TypeError):  # The recipe has another format.
         return
-    if mismatches := list(_list_mismatches(commitment, pretrained, adapter, model_directory)):
+    if pretrained is not None and (
+        mismatches := list(_list_mismatches(commitment, pretrained, adapter, model_directory))
+    ):
         raise ModelMismatchError("the model differs from the network's recipe: " + "; ".join(mismatches))
 
 

@@ -6,7 +6,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from jinhollow.errors import LabRemovedError, RunEndedError
+from jinhollow.errors import FinalError
 from jinhollow.estimates import StepEstimate
 from jinhollow.messages import NodeView, Round, Submission, UploadState
 from jinhollow.reporter import logger
@@ -170,7 +170,7 @@ class Schedule:
         if (must_wait or self._has_new_step) and self._has_next_round(view):
             return self._enter_round(now, view)
         if (must_wait or self._has_new_step) and view.error:
-            if not self.view.round or not isinstance(view.error, RunEndedError | LabRemovedError):
+            if not self.view.round or not isinstance(view.error, FinalError):
                 return Action.FAIL
             self.phase = Phase.ENDING
             self.weights.start_base_load()
@@ -278,7 +278,7 @@ class Schedule:
     def _choose_closing_action(self, now: float, view: NodeView) -> Action:
         if self._has_next_round(view):
             return self._enter_round(now, view)
-        if view.error and not isinstance(view.error, RunEndedError | LabRemovedError):
+        if view.error and not isinstance(view.error, FinalError):
             return Action.FAIL
         if view.error:
             if self.weights.has_unpublished_steps:

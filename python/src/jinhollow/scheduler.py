@@ -7,29 +7,36 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from jinhollow.messages import Recipe
+
 
 class RoundScheduler(LRScheduler):
     """Multiplies the initial learning rates by `compute_factor(model_step_count)`. Pass it to Lab as `scheduler`.
 
     `model_step_count` is the number of rounds whose outer step the certified model contains, so a lab that joins or
     restarts has everyone's learning rate. A LabCallback finds the scheduler itself. Calling step() is optional.
+    With `follows_recipe`, `compute_factor` gets the round's Recipe as a second argument.
     """
 
-    def __init__(self, optimizer: Optimizer, compute_factor: Callable[[int], float]) -> None:
+    def __init__(
+        self, optimizer: Optimizer, compute_factor: Callable[..., float], *, follows_recipe: bool = False
+    ) -> None:
         self.model_step_count: int | None = None
-        self._compute_factor = compute_factor
+        self._compute_factor, self.follows_recipe = compute_factor, follows_recipe
+        self._factor = 1.0 if follows_recipe else compute_factor(0)
         super().__init__(optimizer)
         optimizer = getattr(optimizer, "optimizer", optimizer)  # Accelerate's wrapper has no hooks.
         optimizer.register_step_pre_hook(torch.compiler.disable(self._prepare_step))
 
-    def set_model_step_count(self, model_step_count: int) -> None:
+    def set_progress(self, model_step_count: int, recipe: Recipe | None = None) -> None:
+        arguments = (model_step_count, recipe) if self.follows_recipe else (model_step_count,)
+        self._factor = self._compute_factor(*arguments)
         self.model_step_count = model_step_count
         self.step()
 
     def step(self, epoch: int | None = None) -> None:
-        factor = self._compute_factor(self.model_step_count or 0)
         self.base_lrs += [float(group["lr"]) for group in self.optimizer.param_groups[len(self.base_lrs) :]]
-        self._last_lr = [base_rate * factor for base_rate in self.base_lrs]
+        self._last_lr = [base_rate * self._factor for base_rate in self.base_lrs]
         for group, rate in zip(self.optimizer.param_groups, self._last_lr, strict=True):
             if isinstance(group["lr"], torch.Tensor):  # A CUDA graph or a compiled step reads this memory.
                 group["lr"].fill_(rate)

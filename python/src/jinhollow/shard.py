@@ -1,7 +1,7 @@
 """A lab's share of a data set that several labs have."""
 
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeVar, cast
 
 _Items = TypeVar("_Items")
@@ -39,18 +39,31 @@ class Roster(NamedTuple):
 
     weights: tuple[int, ...]
     participant: int
+    idle_participants: frozenset[int] = frozenset()
+    """The labs that are inactive or joining."""
 
     def compute_shard(self) -> Shard:
         others = [index for index, weight in enumerate(self.weights) if weight and index != self.participant]
         return LabShard(sum(index < self.participant for index in others), len(others) + 1)
 
-    def compute_share(self, item_count: int) -> range:
-        """Return this lab's part of range(item_count), if all labs divide that in proportion to their weights."""
-        start, stop = (sum(self.weights[: self.participant + offset]) for offset in (0, 1))
-        return range(item_count * start // sum(self.weights), item_count * stop // sum(self.weights))
+    def compute_share(self, round_size: int, item_count: int) -> range:
+        """Return this lab's part of range(item_count). All parts are disjoint, and in proportion to the weights.
+
+        The active labs divide range(round_size), or less if the parts of the idle ones would not fit behind that. An
+        idle lab needs a part too, because it may publish in any round.
+        """
+        order = sorted(range(len(self.weights)), key=self.idle_participants.__contains__)
+        total_weight, start = (
+            sum(self.weights),
+            sum(self.weights[one] for one in order[: order.index(self.participant)]),
+        )
+        active_weight = total_weight - sum(self.weights[one] for one in self.idle_participants) or total_weight
+        size = min(-(-round_size * total_weight // active_weight), item_count)
+        return range(size * start // total_weight, size * (start + self.weights[self.participant]) // total_weight)
 
 
-def read_roster(members: Sequence[Mapping[str, Any]], participant: int | None) -> Roster:
-    """Convert the members of Client.get_network. A lab that they lack comes last, without weight."""
-    weights = [0 if member.get("removed") else member.get("weight", 1) for member in members]
-    return Roster((*weights, 0), len(members) if participant is None else participant)
+def read_roster(network: Mapping[str, Any], participant: int | None) -> Roster:
+    """Convert the result of Client.get_network. A lab that it lacks comes last, without weight."""
+    weights = [0 if member.get("removed") else member.get("weight", 1) for member in network["members"]]
+    idle = frozenset(lab["participant"] for lab in network.get("activity", []) if lab.keys() & {"inactive", "joining"})
+    return Roster((*weights, 0), len(weights) if participant is None else participant, idle)

@@ -13,7 +13,7 @@ from typing import Any
 
 from jinhollow.client import Status
 from jinhollow.encoding import EncodedUpdate
-from jinhollow.errors import ApiError, LabRemovedError
+from jinhollow.errors import ApiError, FinalError, LabRemovedError, RecipeChangedError
 from jinhollow.estimates import UploadEstimate
 from jinhollow.messages import NodeView, Round, RoundResult, Submission, Upload, UploadState
 from jinhollow.probe import Scorer
@@ -46,7 +46,11 @@ class Synchronizer:
     A Submission gives this thread the snapshot, and the first NodeView of a later round returns it.
     """
 
-    def __init__(self, waiter: NodeWaiter, transfers: Transfers, scorer: Scorer, *, counts_steps: bool) -> None:
+    def __init__(
+        self, waiter: NodeWaiter, transfers: Transfers, scorer: Scorer, recipe_hash: str | None, *, counts_steps: bool
+    ) -> None:
+        """`recipe_hash` is that of the only recipe that the Lab can train, or None if it follows the recipe."""
+        self._recipe_hash, self._logged_recipe = recipe_hash, None
         self.view = NodeView()
         self.step_time = -math.inf
         """Set by the training thread at each step."""
@@ -106,7 +110,8 @@ class Synchronizer:
             request_time = time.monotonic()
             if not (status := self._waiter.poll_status(awaited_round + 1)):
                 continue
-            error, last_round, status_time = find_final_error(status), status.finalized_round, time.monotonic()
+            error: FinalError | None = find_final_error(status)
+            last_round, status_time = status.finalized_round, time.monotonic()
             if isinstance(error, LabRemovedError):
                 if not previous:
                     raise error
@@ -132,6 +137,7 @@ class Synchronizer:
                     awaited_round, has_newer_model = status.finalized_round + 1, False
                 else:
                     changes = self._download_round(status, status_time, network)
+                    error = error or self._check_recipe(status)
             if has_newer_model and not changes and not is_overdue:
                 self._waiter.stopped.wait(POLL_SECONDS)
                 continue
@@ -166,12 +172,13 @@ class Synchronizer:
         open_round = Round(
             number=status.finalized_round + 1,
             base_hashes=_list_hashes(status),
-            roster=read_roster(network["members"], status.participant),
+            roster=read_roster(network, status.participant),
             period_seconds=status.round_period_seconds,
             is_paused=_is_paused(status, network),
             was_published=status.published,
-            rollback_round=status.last_rollback["agreed_round"] if status.last_rollback else 0,
+            rollback_round=status.rollback_round,
             model_step_count=model_step_count,
+            recipe=self._waiter.fetch_recipe(status) if self._recipe_hash is None else None,
         )
         if not self._upload_estimate:
             self._upload_estimate = UploadEstimate(
@@ -181,6 +188,18 @@ class Synchronizer:
         changes = {"publish_time": math.inf, "last_publish_time": math.inf, "is_superseded": False}
         bases = tuple(base for _, base in self._bases.values())
         return changes | {"bases": bases, "round": open_round} | self._read_advice(open_round, status, status_time)
+
+    def _check_recipe(self, status: Status) -> RecipeChangedError | None:
+        if status.next_recipe and status.next_recipe != self._logged_recipe:
+            self._logged_recipe, effect = status.next_recipe, "stop" if self._recipe_hash else "follow it"
+            message = "the labs have voted for another recipe from round %d on, and this trainer will %s"
+            logger.warning(message, status.next_recipe["first_round"], effect)
+        if self._recipe_hash in (None, status.recipe_hash):
+            return None
+        return RecipeChangedError(
+            f"the labs have changed the recipe from round {status.recipe_round} on; restart the trainer with "
+            "the result of Client().get_recipe(), or let it follow the recipe with Lab(on_recipe=...)"
+        )
 
     def _download_fragment(self, round_number: int, index: int) -> Base:
         self._download_start_time = time.monotonic()

@@ -1,5 +1,6 @@
 """Waits for a node that may be unreachable or behind the network."""
 
+import hashlib
 import http
 import queue
 import threading
@@ -7,11 +8,13 @@ import time
 import urllib.error
 from collections.abc import Callable
 from concurrent.futures import Future
+from functools import partial
 from typing import TypeVar
 
 from jinhollow.client import Client, Status
 from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
+from jinhollow.messages import Recipe
 from jinhollow.reporter import REQUEST_ERRORS, enable_default_logging, logger
 from jinhollow.shard import Roster, Shard, read_roster
 from jinhollow.termination import exit_process, watcher
@@ -68,6 +71,7 @@ class NodeWaiter:
         """If set, SIGTERM stops the requests too, because the training thread makes them."""
         self._has_connected = False
         self._logged_obstacle = ""
+        self._recipes = {hashlib.sha256().hexdigest(): b""}  # by hash
 
     def poll_status(self, round_number: int = 0) -> Status | None:
         """Return the status once round `round_number` is open, or after POLL_SECONDS.
@@ -92,6 +96,21 @@ class NodeWaiter:
             except queue.Empty:
                 timeout *= 2
         raise StoppedError
+
+    def fetch_recipe(self, status: Status) -> Recipe:
+        """Return the recipe of the round after the finalized one. Its content is requested only once."""
+        while status.recipe_hash not in self._recipes:
+            try:
+                content = self.retry_request(lambda: self.client.get_recipe(round_number=status.recipe_round))
+                self._recipes[status.recipe_hash] = content
+            except ApiError as error:
+                if error.code != "not_found":
+                    raise
+                logger.warning("waiting for a full node to supply the recipe: %s", error)
+                self.stopped.wait(POLL_SECONDS)
+        rounds = {status.recipe_round - 1, max(status.rollback_round, status.recipe_round - 1)}
+        step_count = min(self.retry_request(partial(self.client.get_model_step_count, one)) for one in rounds)
+        return Recipe(self._recipes[status.recipe_hash], status.recipe_round, step_count)
 
     def retry_request(self, request: Callable[[], _Result]) -> _Result:
         """Call `request` until it fails with neither a connection error, a timeout nor a status of 500 or above.
@@ -141,17 +160,19 @@ def wait_until_current(control: ControlGroup, client: Client | None) -> NodeWait
     return waiters[0] if waiters else None
 
 
-def fetch_round(control: ControlGroup, client: Client | None) -> tuple[int, Roster]:
-    """Return the open round and its roster on every rank, once the roster has the lab and the node is current."""
+def fetch_round(
+    control: ControlGroup, client: Client | None, *, needs_recipe: bool = False
+) -> tuple[int, Roster, Recipe | None]:
+    """Return the open round, its roster and its recipe on every rank, once the roster has the lab and the node is current."""
     waiter = wait_until_current(control, client)
 
-    def fetch_documents() -> tuple[int, Roster]:
+    def fetch_documents() -> tuple[int, Roster, Recipe | None]:
         assert waiter
         status = waiter.retry_request(waiter.client.get_status)
         if isinstance(error := find_final_error(status), LabRemovedError):
             raise error
-        members = waiter.retry_request(waiter.client.get_network)["members"]
-        return status.finalized_round + 1, read_roster(members, status.participant)
+        roster = read_roster(waiter.retry_request(waiter.client.get_network), status.participant)
+        return status.finalized_round + 1, roster, waiter.fetch_recipe(status) if needs_recipe else None
 
     return control.call_on_leader(fetch_documents)
 
