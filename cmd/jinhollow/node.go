@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"os/signal"
 	"syscall"
 	"time"
@@ -27,10 +28,19 @@ type nodeCommand struct {
 	ForceSigning bool   `xor:"recovery" help:"End the abstention after a lost disk. Use it only if a third or more of the full nodes lost theirs: the node may contradict its earlier signatures."`
 
 	StopTimeout *time.Duration `placeholder:"DURATION" help:"After SIGINT or SIGTERM, the longest time for which the node first delivers the update that it has acknowledged (default: until its round ends). A second signal stops it at once."`
+
+	Trainer []string `arg:"" optional:"" help:"After --, a command to run with the environment variables of the API. It gets the first signal, and the node stops once it has exited."`
 }
 
 func (c *nodeCommand) Run() error {
-	firstSignal, secondSignal := newStopContexts()
+	var trainerDone chan struct{}
+	if len(c.Trainer) > 0 {
+		if _, err := exec.LookPath(c.Trainer[0]); err != nil {
+			return inputErrorf("the trainer: %w", err)
+		}
+		trainerDone = make(chan struct{})
+	}
+	firstSignal, secondSignal := newStopContexts(trainerDone)
 	// A closed terminal, a log rotation or the exit of the log's reader must not stop the node.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	config, err := node.LoadConfigFile(c.Config)
@@ -78,12 +88,26 @@ func (c *nodeCommand) Run() error {
 	server := api.NewServer(running, tokens)
 	server.Version = jinhollow.Version
 	group.Go(func() error { return server.Serve(ctx, apiListener) })
-	group.Go(func() (err error) {
+	trainerContext, stopTrainer := context.WithCancel(firstSignal)
+	defer stopTrainer()
+	group.Go(func() error {
 		select {
 		case <-running.Done():
+			cancel()
 		case <-ctx.Done():
-		case <-firstSignal.Done():
-			err = c.drainNode(secondSignal, running)
+		}
+		stopTrainer()
+		return nil
+	})
+	group.Go(func() (err error) {
+		if trainerDone == nil {
+			<-trainerContext.Done()
+		} else {
+			err = runTrainer(trainerContext, c.Trainer, config, tokens.Train)
+			close(trainerDone)
+		}
+		if ctx.Err() == nil {
+			err = errors.Join(c.drainNode(secondSignal, running), err)
 			go exitAfterShutdownTimeout()
 		}
 		cancel()

@@ -1,0 +1,180 @@
+"""Runs the files of deploy/ as their systems would: a light node with its trainer, which is pre-empted."""
+
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+import yaml
+from localnet import REPOSITORY
+from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, Trainer, create_model, start_thread
+from test_lifecycle import wait_until
+from test_tls import find_unused_addresses, wait_until_listening
+
+import jinhollow
+
+# It publishes only on SIGTERM, because the period is long.
+PROGRAM = """
+import os, pathlib, time, torch
+from support import Trainer
+torch.distributed.init_process_group("gloo") if "RANK" in os.environ else None
+trainer = Trainer(None, 1000 + os.getpid(), steps_per_round=None)
+while True:
+    trainer.run_steps(1)
+    pathlib.Path(f"training-{trainer.lab.round}").touch()
+    time.sleep(0.1)
+"""
+
+
+def list_process_tree(pid: int) -> list[int]:
+    children = [
+        int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()
+    ]
+    return [pid, *(descendant for child in children for descendant in list_process_tree(child))]
+
+
+@contextmanager
+def start_job(command: list[Any], directory: Path, binary: Path) -> Iterator[subprocess.Popen[bytes]]:
+    search_path = os.pathsep.join([str(binary.parent), str(Path(sys.executable).parent), os.environ["PATH"]])
+    environment = os.environ | {"PATH": search_path, "PYTHONPATH": os.pathsep.join(sys.path)}
+    with subprocess.Popen(command, cwd=directory, env=environment) as process:
+        try:
+            yield process
+        finally:
+            if process.poll() is None:
+                for pid in list_process_tree(process.pid):
+                    os.kill(pid, signal.SIGKILL)
+
+
+class SlurmJob:
+    def __init__(self, directory: Path, api_address: str) -> None:
+        self._config_file = directory / "node" / "node.toml"
+        self._config_file.write_text("reveal_delegates = [0, 1]\n" + self._config_file.read_text())
+
+    def prepare_command(self) -> list[Any]:
+        shutil.rmtree(self._config_file.with_name("data"))
+        return [REPOSITORY / "deploy" / "lab.sbatch", self._config_file, "train.py"]
+
+    def check_probes(self) -> None:
+        pass
+
+    def preempt(self, pid: int) -> None:
+        """Slurm sends the signal of --signal to the batch script, and then SIGTERM to every process."""
+        for target in [pid, *list_process_tree(pid)]:
+            with suppress(ProcessLookupError):
+                os.kill(target, signal.SIGTERM)
+
+
+class KubernetesJob:
+    """Each mount is a directory, and the Secret has the files that docs/deployment.md names."""
+
+    def __init__(self, directory: Path, api_address: str) -> None:
+        text = (REPOSITORY / "deploy" / "kubernetes.yaml").read_text().replace("0.0.0.0:7100", api_address)
+        text = re.sub(r" /(lab|identity)\b", rf" {directory}/\1", text.replace("7100", api_address.split(":")[1]))
+        config_map, job = yaml.safe_load_all(text)
+        self._pod, self._directory = job["spec"]["template"]["spec"], directory
+        (identity := directory / "identity").mkdir()
+        (identity / "node.toml").write_text(config_map["data"]["node.toml"])
+        for name in re.findall(r"--from-file=(\S+)", (REPOSITORY / "docs" / "deployment.md").read_text()):
+            Path(shutil.copy(directory / name, identity)).chmod(0o644)
+        _, script, *arguments = self._pod["containers"][0]["args"]
+        usage = subprocess.check_output([sys.executable, script.replace("/opt/jinhollow", str(REPOSITORY)), "--help"])
+        assert all(f"{argument.split('=')[0]} ".encode() in usage for argument in arguments)
+
+    def prepare_command(self) -> list[Any]:
+        (self._directory / "lab").mkdir()
+        subprocess.run(self._pod["initContainers"][0]["command"], check=True)
+        return [*self._pod["containers"][0]["command"], "python", "train.py"]
+
+    def check_probes(self) -> None:
+        context = ssl.create_default_context(cafile=self._directory / "node" / "api.crt")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
+        for kind in ("startup", "liveness", "readiness"):
+            probe = self._pod["containers"][0][f"{kind}Probe"]["httpGet"]
+            opener.open("{scheme}://127.0.0.1:{port}{path}".format(**probe), timeout=TIMEOUT_SECONDS).close()
+
+    def preempt(self, pid: int) -> None:
+        os.kill(pid, signal.SIGTERM)
+
+
+def run_command(binary: Path, directory: Path, arguments: str) -> None:
+    subprocess.run([binary, *arguments.split()], cwd=directory, check=True)
+
+
+def found_network(binary: Path, directory: Path) -> list[str]:
+    """Return the peer addresses of the full nodes, their API addresses, and that of the light node in `node`."""
+    addresses, labs = find_unused_addresses(2 * LAB_COUNT + 1), range(LAB_COUNT)
+    jinhollow.save_model(create_model(), directory / "model.safetensors")
+    (directory / "train.py").write_text(PROGRAM)
+    for lab in labs:
+        run_command(
+            binary, directory, f"keygen --name {lab} --address {addresses[lab]} --key {lab}.key --entry {lab}.toml"
+        )
+    run_command(binary, directory, "keygen --name spot")
+    entries = " ".join(f"{lab}.toml" for lab in [*labs, "lab"])
+    run_command(binary, directory, f"genesis create --model model.safetensors --set round_period=4s {entries}")
+    run_command(binary, directory, f"init node --api-tls-host localhost --api-address {addresses[-1]}")
+    return addresses
+
+
+@pytest.mark.parametrize("job_class", [SlurmJob, KubernetesJob])
+def test_job_starts_with_empty_disk_and_keeps_update_when_preempted(
+    binary: Path, tmp_path: Path, job_class: Any
+) -> None:
+    addresses, labs = found_network(binary, tmp_path), range(LAB_COUNT)
+    job = job_class(tmp_path, addresses[-1])
+
+    with ExitStack() as stack:
+        clients = []
+        for lab in labs:
+            run_command(
+                binary,
+                tmp_path,
+                f"init {lab} --key {lab}.key --api-address {addresses[LAB_COUNT + lab]} --model model.safetensors",
+            )
+            stack.enter_context(start_job([binary, "node"], tmp_path / str(lab), binary))
+            token = (tmp_path / str(lab) / "api.token").read_text()
+            clients.append(jinhollow.Client(f"http://{addresses[LAB_COUNT + lab]}", token))
+            wait_until_listening(clients[-1])
+        process = stack.enter_context(start_job(job.prepare_command(), tmp_path, binary))
+        own_client = jinhollow.Client(
+            f"https://{addresses[-1]}", (tmp_path / "node" / "api.token").read_text(), tmp_path / "node" / "api.crt"
+        )
+        wait_until_listening(own_client)
+        # The short period has ended the round that an empty disk costs. The long one outlasts the job.
+        wait_until(lambda: (status := own_client.get_status()).current and not status.not_signing_reason)
+        for lab in labs[:3]:
+            run_command(
+                binary, tmp_path, f"roster propose --config {lab}/node.toml --set round_period={LONG_ROUND_SECONDS}s"
+            )
+        wait_until(lambda: own_client.get_status().round_period_seconds == LONG_ROUND_SECONDS)
+        round_number = own_client.get_status().round
+        wait_until((tmp_path / f"training-{round_number}").exists)
+        job.check_probes()
+        assert not own_client.get_status().published
+
+        job.preempt(process.pid)
+        assert process.wait(TIMEOUT_SECONDS) == 1 and clients[0].get_status().decided_round < round_number
+        for future in [start_thread(lambda lab: Trainer(clients[lab], lab).run_rounds(1), lab) for lab in labs]:
+            future.result(TIMEOUT_SECONDS)
+        assert clients[0].get_origin(round_number, LAB_COUNT)["outcome"] == "accept"
+
+
+def test_node_exits_with_its_trainer(binary: Path, tmp_path: Path) -> None:
+    found_network(binary, tmp_path)
+    for arguments, expected_code in ([binary, "status"], 0), (["false"], 1), (["absent-trainer"], 2):
+        assert (
+            subprocess.call([binary, "node", "--config=node/node.toml", "--", *arguments], cwd=tmp_path)
+            == expected_code
+        )
