@@ -14,6 +14,7 @@ from regression import INITIAL, Job
 from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs, wait_for_download
 from test_end_states import approve_change, holds_model, start_round, wait_until_agreed
 from test_invariant import OffloadedAdam
+from test_probe import check_probe
 from torch import distributed, nn
 from torch.distributed import fsdp
 
@@ -107,7 +108,7 @@ def test_updates_loads_and_probes_are_exact(
             sample = [(name, slice(*bounds)) for name, ranges in client.get_sample(number).items() for bounds in ranges]
             expected_probe = torch.cat([gradient[name].flatten()[part] for gradient in pair for name, part in sample])
             probe, scores = client.probes[number]
-            assert torch.equal(probe, expected_probe.bfloat16().float())
+            check_probe(probe.view(2, -1), expected_probe.view(2, -1))
             assert number > FRAGMENT_COUNT or (scores and scores.encode() in client.updates[number + FRAGMENT_COUNT])
 
     run_labs(nodes, train_lab)

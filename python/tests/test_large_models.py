@@ -92,7 +92,7 @@ def measure_added_bytes(fragment_count: int) -> float:
 def test_host_memory_is_divided_among_ranks(tmp_path: Path, rank_count: int, fragment_count: int) -> None:
     with start_ranks(Node(0, "", "", []), tmp_path, rank_count, measure_added_bytes, fragment_count) as wait_for_ranks:
         # The snapshot and the probe. The allowance is 8 MB, for blocks and threads.
-        assert max(wait_for_ranks()) < (4 / fragment_count + 2) / rank_count + 0.25
+        assert max(wait_for_ranks()) < (4 / fragment_count + 1) / rank_count + 0.25
 
 
 def test_full_temporary_directory_is_reported_at_start(

@@ -17,6 +17,12 @@ from jinhollow.tensors import is_sharded
 TIMEOUT_SECONDS = 120.0
 
 
+def check_probe(actual: torch.Tensor, expected: torch.Tensor) -> None:
+    assert torch.equal(actual[1], expected[1].float())
+    # The earlier gradient has 3 mantissa bits, down to 2^-15 of its tensor's largest value.
+    torch.testing.assert_close(actual[0], expected[0].float(), rtol=1 / 16, atol=float(expected.abs().max()) / 2**16)
+
+
 def record_probe(mode: str) -> tuple[torch.Tensor, torch.Tensor] | None:
     """Return on rank 0 the probe of round 1, and the first gradients of the rounds 1 and 2 on its sample."""
     distributed.init_process_group("gloo")
@@ -64,7 +70,7 @@ def test_probe_has_the_gradients_of_all_ranks(start_network: StartNetwork, tmp_p
         (actual, expected), _ = wait_for_ranks()
 
     assert actual.count_nonzero() > actual.numel() // 2
-    assert torch.equal(actual, expected.bfloat16().float())
+    check_probe(actual, expected)
 
 
 def test_lab_that_ascends_loses_its_credit_and_one_without_a_probe_does_not(

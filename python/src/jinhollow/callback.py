@@ -29,6 +29,8 @@ class CallbackLab(Lab):
         """Synchronize unless the last optimizer's step has."""
         if not (self.is_step_order_known and self._optimizers.is_last_step_final):
             self.is_step_order_known = self.is_step_order_known or self._optimizers.learn_step_order()
+            if self._state == _State.OPEN:
+                self._exchange.check_weights()
             self._synchronize_or_record_end()
 
     def record_batch(self, batch: object) -> None:

@@ -158,7 +158,8 @@ class WeightExchange:
         self._monitor.record_end()
         self._report_faults(must_wait=False, error=self._check_master_weights(is_last=step_count is not None))
 
-    def begin_close(self) -> None:
+    def check_weights(self) -> None:
+        """Call it before a snapshot or a load if the program's code has run since end_step."""
         self._replicas.reshard()
         self._record_start()
         self._report_faults(must_wait=True)
@@ -179,7 +180,6 @@ class WeightExchange:
     def take_snapshot(self, round_number: int) -> bool:
         """Copy a round's fragment to the snapshot, and report whether a parameter differs from its base."""
         self._check_module(self._check_frozen_tensors)
-        self._record_start()  # A callback may publish some time after the last step.
         self._report_faults(must_wait=True)
         index, shards = round_number % len(self.fragments), self._get_shards()
 
@@ -219,14 +219,13 @@ class WeightExchange:
         if load.number != self._load_number:
             self._control.call_deferred(self._plan_load, load)
         self._check_module()
-        self._record_start()
         self._report_faults(must_wait=True, is_replaced=is_replaced)
         self._local_tensors.recover_values(round_number, follows_refusal)
         self._reset_state(round_number, follows_refusal and is_new_round)
         earlier_sample = None if all(map(is_builtin, self._optimizers.members)) else self._monitor.read_sample()
         self._run_job(self._job)
         yield
-        self._loaded_checksums = Checksums(self._get_shared_tensors())
+        self._loaded_checksums = self._monitor.extend_checksums(self._get_shared_tensors())
         self._monitor.record_load(earlier_sample)
         key = None if is_replaced else self._loaded_checksums.find_nonfinite_key()
         self._share_fault(key and f"tensor {key!r} is not finite")

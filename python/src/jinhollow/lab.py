@@ -110,7 +110,7 @@ class Lab:
         dataset: A RoundDataset, which then follows the rounds.
         scheduler: A RoundScheduler, or one per optimizer, which then follows the certified progress.
         probe: Score the other labs' updates with this lab's gradients, which defends the model against poison. It
-            takes 2 bytes of host memory per parameter. A lab loses nothing without it.
+            takes 1 byte of host memory per parameter. A lab loses nothing without it.
         close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
             does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
@@ -280,7 +280,7 @@ class Lab:
         if self._activity != _Activity.EVALUATION:
             try:
                 if self._state == _State.OPEN:
-                    self._exchange.begin_close()
+                    self._exchange.check_weights()
                     self._call_leader(Leader.begin_close)
                     self._synchronize()
             except BaseException:
@@ -344,6 +344,7 @@ class Lab:
         if self._load:
             self._load_model()
         if self.published_round < self.round == self._loaded_round:  # Rank 0 may ask for it.
+            self._exchange.check_weights()
             self._exchange.take_snapshot(self.round)
         self._exchange.transfers.stop()
 
@@ -410,7 +411,7 @@ class Lab:
             logger.warning("round %d: received SIGTERM; publishing the last steps and stopping", self.round)
             watcher.acknowledge_signal()
             self._state, self._exit_time = _State.TERMINATING, time.monotonic() + _HANDLER_SECONDS
-            self._exchange.begin_close()
+            self._exchange.check_weights()
             self._call_leader(Leader.begin_termination)
         action = self._call_leader(Leader.choose_action)
         message = [Action.FAIL, 0, 0, 0]
@@ -480,7 +481,10 @@ class Lab:
     def _follow_round(self, open_round: Round) -> None:
         shard = open_round.roster.compute_shard()
         if open_round.recipe:
+            has_new_recipe = open_round.recipe != self.recipe
             self._control.call_deferred(self._follow_recipe, open_round.recipe)
+            if has_new_recipe:
+                self._exchange.check_weights()
         for scheduler in self._schedulers:
             self._control.call_deferred(scheduler.set_progress, open_round.model_step_count, open_round.recipe)
         if self._dataset is not None:

@@ -116,6 +116,14 @@ class WeightMonitor:
         self._expected = Checksums(self._parameters)
         self._unread.append((None, self._expected))
 
+    def extend_checksums(self, tensors: Tensors) -> Checksums:
+        """Return the checksums of `tensors`, without reading the parameters again. They must not have changed."""
+        known = {key: value for key, value in self._expected.read_values().items() if key in tensors}
+        checksums = Checksums({key: tensor for key, tensor in tensors.items() if key not in known})
+        checksums.read_values().update(known)
+        checksums.devices |= {key: self._expected.devices[key] for key in known}
+        return checksums
+
     def take_faults(self, *, must_wait: bool) -> tuple[str | None, str | None]:
         """Return the keys of a tensor that has changed outside a step, and of one that is not finite.
 

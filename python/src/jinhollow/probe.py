@@ -1,7 +1,7 @@
 """Measures the other labs' updates with this lab's gradients, which sets their reputation (docs/training.md).
 
 The sample of a round is drawn after its updates are fixed. So each rank keeps its shards of a fragment's first gradient,
-as bfloat16 in host memory, until the first step on that fragment's next base. Only the sampled values reach rank 0.
+as scaled float8 in host memory, until the first step on that fragment's next base. Only the sampled values reach rank 0.
 """
 
 from collections.abc import Sequence
@@ -16,11 +16,12 @@ from jinhollow.encoding import encode_values
 from jinhollow.fragments import Fragment
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import REQUEST_ERRORS, logger
-from jinhollow.tensors import Tensors, get_local_shard, locate_shard
+from jinhollow.tensors import HOST, Tensors, get_local_shard, get_scratch, locate_shard
 from jinhollow.waiter import start_call
 
 # Scores are optional, so neither a step nor an upload waits longer for the node.
 _TIMEOUT_SECONDS = 2.0
+_COPY_DTYPE = torch.float8_e4m3fn
 _Result = TypeVar("_Result")
 
 
@@ -95,10 +96,9 @@ class Probe:
         }
         self._parameters = {key: parameters[key] for key in self._boxes}
         sizes = [located[key][0].numel() for key in self._boxes]
-        self._buffer = HostBuffer(2 * sum(sizes) + 2, is_pinned=any(shard.is_cuda for shard, _ in located.values()))
-        self._gradients = dict(
-            zip(self._boxes, self._buffer.memory.view(torch.bfloat16)[:-1].split(sizes), strict=True)
-        )
+        self._buffer = HostBuffer(sum(sizes) + 1, is_pinned=any(shard.is_cuda for shard, _ in located.values()))
+        self._gradients = dict(zip(self._boxes, self._buffer.memory[:-1].split(sizes), strict=True))
+        self._scales: dict[int, Tensors] = {}  # by fragment: the value of 1 in each tensor's copy
         self._round = self._recorded_round = 0
 
     def open_round(self, round_number: int) -> None:
@@ -115,14 +115,16 @@ class Probe:
             return
         sample = self._control.broadcast_object(self._scorer.get_sample() if self._scorer else None)
         selections, fragment_count = sample.selections if sample else [], len(self._fragments)
-        before, after = (
-            self._read_values(selections, self._gradients),
-            self._read_values(selections, self._list_gradients()),
-        )
+        scales = self._scales.get((self._round - 1) % fragment_count, {})
+        before = [
+            (positions, values.view(_COPY_DTYPE).float() * float(scales[key]))
+            for key, positions, values in self._read_values(selections, {key: self._gradients[key] for key in scales})
+        ]
+        after = [entry[1:] for entry in self._read_values(selections, self._list_gradients())]
         new_count = min(self._round - self._recorded_round, fragment_count) if self._recorded_round else fragment_count
         self._recorded_round = self._round
         for number in range(self._round - new_count, self._round):
-            self._control.call_deferred(self._copy_gradients, self._fragments[number % fragment_count])
+            self._control.call_deferred(self._copy_gradients, number % fragment_count)
         rank_values = self._control.gather_objects((before, after)) if selections else []
         if self._scorer and sample and selections:
             gradients = torch.zeros(2, sample.value_count, dtype=torch.float32, device="cpu")
@@ -139,19 +141,33 @@ class Probe:
         shards = {key: get_local_shard(value.grad) for key, value in self._parameters.items() if value.grad is not None}
         return {key: shard.to_dense() for key, shard in shards.items() if shard.numel() == len(self._gradients[key])}
 
-    def _copy_gradients(self, fragment: Fragment) -> None:
-        gradients = self._list_gradients()
-        for piece in fragment.pieces:
-            if piece.ranks[0] == self._control.rank and (copy := self._gradients.get(piece.key)) is not None:
-                gradient = gradients.get(piece.key)
-                values = copy.new_zeros(piece.element_count) if gradient is None else piece.read_shard(gradient)
-                piece.write_shard(copy, values, non_blocking=values.is_cuda)  # A load precedes its next use.
+    def _copy_gradients(self, fragment_index: int) -> None:
+        gradients, scales = self._list_gradients(), dict[str, torch.Tensor]()
+        pieces = self._fragments[fragment_index].pieces
+        pieces = [piece for piece in pieces if piece.ranks[0] == self._control.rank and piece.key in gradients]
+        for piece in pieces:
+            magnitude = torch.stack(piece.read_shard(gradients[piece.key]).aminmax()).abs().max().float()
+            scale = (magnitude / torch.finfo(_COPY_DTYPE).max).clamp(min=torch.finfo(torch.float32).tiny)
+            scales[piece.key] = scale.maximum(scales.get(piece.key, scale))
+        for piece in pieces:
+            values = piece.read_shard(gradients[piece.key])
+            values = (
+                get_scratch("piece", len(values), torch.float32, values.device).copy_(values).div_(scales[piece.key])
+            )
+            codes = get_scratch("file", len(values), _COPY_DTYPE, values.device if values.is_cuda else HOST).copy_(
+                values
+            )
+            # A load precedes the next use of the copy.
+            piece.write_shard(self._gradients[piece.key], codes.view(torch.uint8), non_blocking=codes.is_cuda)
+        self._scales[fragment_index] = scales
 
-    def _read_values(self, selections: list[_Selection], gradients: Tensors) -> list[tuple[torch.Tensor, torch.Tensor]]:
-        """Return the positions and the values of the selected elements that this rank's `gradients` have."""
+    def _read_values(
+        self, selections: list[_Selection], gradients: Tensors
+    ) -> list[tuple[str, torch.Tensor, torch.Tensor]]:
+        """Return the key, the positions and the values of the selected elements that this rank's `gradients` have."""
         pieces = []
         for key, indexes, positions in selections:
             if key in gradients:
                 is_held = (indexes := self._boxes[key].convert_indexes(indexes)) >= 0
-                pieces.append((positions[is_held], gradients[key].reshape(-1)[indexes[is_held]].bfloat16().cpu()))
+                pieces.append((key, positions[is_held], gradients[key].reshape(-1)[indexes[is_held]].cpu()))
         return pieces

@@ -124,7 +124,8 @@ def is_finite(tensor: torch.Tensor) -> bool:
         shard = shard._values()
     if not (is_plain(shard) and supports_arithmetic(shard)):
         return True
-    return bool(torch.stack(shard.aminmax()).isfinite().all())
+    # The sum is three times as fast, but may overflow.
+    return bool(shard.sum().isfinite() or torch.stack(shard.aminmax()).isfinite().all())
 
 
 def is_plain(tensor: torch.Tensor) -> bool:
