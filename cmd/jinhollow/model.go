@@ -75,6 +75,7 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 	}
 	var weights io.ReadCloser
 	totalBytes := 4 * int64(network.Model.ParameterCount())
+	stopWaiting := showWaiting(os.Stderr, *c.Round)
 	if c.Checkpoint {
 		totalBytes *= 2
 		c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.checkpoint", *c.Round))
@@ -83,7 +84,7 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.safetensors", *c.Round))
 		weights, err = client.GetModel(ctx, *c.Round, c.Wait)
 	}
-	if err != nil {
+	if stopWaiting(); err != nil {
 		return err
 	}
 	defer weights.Close()

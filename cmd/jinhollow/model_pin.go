@@ -34,6 +34,7 @@ func (c *modelPinCommand) Run(ctx context.Context) error {
 	case c.File != "":
 		pins, err = c.restorePin(ctx, client)
 	default:
+		defer showWaiting(os.Stderr, *c.Round)()
 		err = client.SendJSON(ctx, http.MethodPut, fmt.Sprintf("/v1/pins/%d", *c.Round), nil, &pins)
 	}
 	if err != nil {

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
 // progressInterval is the time between two lines, and before the first. A small model gets none.
@@ -24,6 +28,21 @@ type progressReader struct {
 func showProgress(source io.Reader, action string, totalBytes int64) *progressReader {
 	now := time.Now()
 	return &progressReader{Reader: source, output: os.Stderr, action: action, totalBytes: totalBytes, startTime: now, lineTime: now}
+}
+
+// showWaiting prints a line to output at each progressInterval, until stop is called. It is for a request whose progress only the node knows.
+func showWaiting(output io.Writer, round uint64) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var printer sync.WaitGroup
+	printer.Go(func() {
+		for startTime := time.Now(); parallel.Sleep(ctx, progressInterval); {
+			fmt.Fprintf(output, "waiting for the node to rebuild or fetch the model of round %d (%.0f s)\n", round, time.Since(startTime).Seconds())
+		}
+	})
+	return func() {
+		cancel()
+		printer.Wait()
+	}
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {

@@ -28,3 +28,15 @@ func TestProgressIsShownOnlyForLongTransfers(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingIsShownUntilItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		stop := showWaiting(&output, 7)
+		time.Sleep(2*progressInterval + time.Second)
+		stop()
+		if text := output.String(); strings.Count(text, "\n") != 2 || !strings.HasSuffix(text, "round 7 (10 s)\n") {
+			t.Errorf("the output is %q, expected two lines", text)
+		}
+	})
+}

@@ -255,3 +255,16 @@ def test_every_kind_of_tensor_follows_naive_trainer(
             nodes[1:], lambda _, index: compare_with_naive_trainer(nodes[index + 1], "single", index + 1, has_scalar)
         )
         wait_for_ranks()
+
+
+def test_stop_costs_a_fragment_only_the_steps_since_its_last_round(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        with (job := Job(seed)).open_lab(client, steps_per_round=4):
+            job.run_steps(4 * 4 + 3)
+
+    run_labs(nodes := start_network(INITIAL), train_lab)
+    step_counts = [nodes[0].create_client().get_contributions(number)[0]["steps"] for number in range(1, 6)]
+    # Of its 19 steps, the three fragments have published 19, 16 and 12.
+    assert step_counts == [4, 8, 12, 12, 11] and "up to 7 steps that are not published" in caplog.text

@@ -45,7 +45,12 @@ class MemoryClient(jinhollow.Client):
 
     def get_json(self, path: str, wait: float = 0) -> Any:
         model = {"tensors": [{"name": "weight", "shape": [4]}]}
-        network = {"settings": {"state": "running"}, "members": [{}], "model": model, "round_period_seconds": 120}
+        network = {
+            "settings": {"state": "running"},
+            "members": [{}],
+            "model": model | {"recipe_hash": ""},
+            "round_period_seconds": 120,
+        }
         return network | {"fragments": [[{"name": "weight", "first_row": 0, "row_count": 4}]]}
 
     def get_recipe(self, wait: float = 0) -> bytes:

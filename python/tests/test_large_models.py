@@ -8,6 +8,7 @@ import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -93,6 +94,23 @@ def test_host_memory_is_divided_among_ranks(tmp_path: Path, rank_count: int, fra
     with start_ranks(Node(0, "", "", []), tmp_path, rank_count, measure_added_bytes, fragment_count) as wait_for_ranks:
         # The snapshot and the probe. The allowance is 8 MB, for blocks and threads.
         assert max(wait_for_ranks()) < (4 / fragment_count + 1) / rank_count + 0.25
+
+
+def test_long_downloads_are_logged(monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture) -> None:
+    class JoiningClient(SyntheticClient):
+        received_bytes = 0
+
+        def get_status(self, round_number: int = 0, wait: float = 0) -> jinhollow.Status:
+            self.received_bytes += 10**9
+            download = {"received_bytes": self.received_bytes, "total_bytes": 4 * 10**9}
+            status = super().get_status(round_number, wait)
+            return replace(status, current=False, checkpoint_download=download) if self.received_bytes < 4e9 else status
+
+    monkeypatch.setattr("jinhollow.reporter._PROGRESS_SECONDS", 0)
+    caplog.set_level("INFO", "jinhollow")
+    model = nn.Linear(1024, 2048, bias=False)
+    jinhollow.Lab(model, torch.optim.SGD(model.parameters()), client=JoiningClient(model, 1)).abort()
+    assert "75% of a checkpoint of 4.0 GB" in caplog.text and "downloaded 4 of 8 MB" in caplog.text
 
 
 def test_full_temporary_directory_is_reported_at_start(

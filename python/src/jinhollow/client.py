@@ -50,6 +50,7 @@ class Status:
     recipe_hash: str = ""
     recipe_round: int = 1
     next_recipe: Any = None
+    checkpoint_download: Any = None
 
     @property
     def rollback_round(self) -> int:

@@ -6,6 +6,7 @@ import logging
 import math
 import queue
 import threading
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
@@ -18,6 +19,7 @@ logger = logging.getLogger("jinhollow")
 
 REQUEST_ERRORS = (ApiError, OSError, http.client.HTTPException)
 _MAX_QUEUED_REQUESTS = 64
+_PROGRESS_SECONDS = 10.0
 
 
 def enable_default_logging() -> None:
@@ -27,6 +29,19 @@ def enable_default_logging() -> None:
         handler.addFilter(lambda _: logger.handlers == [handler] and not logging.root.handlers)
         logger.addHandler(handler)
         logger.setLevel(logger.level or logging.INFO)
+
+
+class Progress:
+    """Logs a download at intervals of _PROGRESS_SECONDS, so a short one not at all."""
+
+    def __init__(self, total_bytes: int) -> None:
+        self._total_bytes, self._byte_count, self._log_time = total_bytes, 0, time.monotonic()
+
+    def add_bytes(self, byte_count: int) -> None:
+        self._byte_count += byte_count
+        if time.monotonic() - self._log_time >= _PROGRESS_SECONDS:
+            self._log_time = time.monotonic()
+            logger.info("downloaded %.0f of %.0f MB of weights", self._byte_count / 1e6, self._total_bytes / 1e6)
 
 
 class Reporter:

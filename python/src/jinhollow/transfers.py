@@ -6,6 +6,7 @@ Only rank 0 calls the node. It holds one block at a time, and a thread of each o
 import atexit
 import io
 import itertools
+import math
 import threading
 import time
 import weakref
@@ -23,6 +24,7 @@ from jinhollow.encoding import EncodedUpdate, fill_values, read_shapes
 from jinhollow.errors import ModelMismatchError
 from jinhollow.fragments import Fragment, Piece
 from jinhollow.indexes import write_elements
+from jinhollow.reporter import Progress
 from jinhollow.tensors import get_scratch
 from jinhollow.termination import watcher
 from jinhollow.waiter import StoppedError, start_call
@@ -88,12 +90,14 @@ class Transfers:
         self._files[base.number] = base.file
         if (shapes := read_shapes(stream)) != fragment.shapes:
             raise ModelMismatchError(f"the node sent other tensors for fragment {fragment_index} than it lists")
+        progress = Progress(4 * sum(map(math.prod, shapes.values())))
         for name in shapes:
             name_index = self._names[fragment_index].index(name)
             for index, block in enumerate(fragment.blocks[name]):
                 if stopped and stopped.is_set():
                     raise StoppedError
                 values = fill_values(stream, get_scratch("block", len(block.elements), torch.float32))
+                progress.add_bytes(values.nbytes)
                 if block.pieces and fragment.sources[name].is_loaded:
                     self._send_command(_Command(fragment_index, name_index, index, base.number), values)
         self._send_command(_COMMIT)

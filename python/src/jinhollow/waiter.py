@@ -80,6 +80,9 @@ class NodeWaiter:
         """
         status = self.retry_request(lambda: self.fetch_status(round_number, POLL_SECONDS))
         obstacle = status.stall_reason or status.not_signing_reason or status.upload_problem
+        if download := status.checkpoint_download:
+            percentage = 5 * (20 * download["received_bytes"] // download["total_bytes"])
+            obstacle = f"it has downloaded {percentage}% of a checkpoint of {download['total_bytes'] / 1e9:.1f} GB"
         if obstacle and obstacle != self._logged_obstacle:
             logger.info("round %d: the node reports: %s", status.round, obstacle)
         self._logged_obstacle = obstacle
