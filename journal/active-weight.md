@@ -45,10 +45,11 @@ A round still waits until its deadline for an inactive lab. Closing without it w
 
 ## Results
 
-Real nodes, one run each. The models of the last two rows equal the naive implementation's.
+Real nodes, one run each. The models of the last three rows equal the naive implementation's.
 
 | Run | Before | After |
 |---|---|---|
 | 50 labs are added to four and start one by one (virtual time) | No step below 27 labs | Every round steps: with 4 updates up to 26 labs, then with all |
+| The same with 54 processes under `localnet` | | 56 of 56 rounds step |
 | `short/joining` | | 7 of 7 rounds step |
 | `operations/departures`: 14 of 20 leave, `min_active_weight = 0.3` | No further step | 30 rounds without a step, then every round |

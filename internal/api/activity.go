@@ -46,20 +46,34 @@ func listActivityAlerts(status Status, config *genesis.Config) (alerts []string)
 		alerts = append(alerts, fmt.Sprintf("%s. Their updates enter the model once a round accepts a weight of %d in all. Until then the earlier labs train alone.",
 			subject, model.GetMinWeight(config, activity.AdmitJoining(config))))
 	}
+	return append(alerts, describeAbsentLabs(activity, config)...)
+}
+
+// minAbsentRounds exceeds the rounds that a restart or a short outage costs a lab.
+const minAbsentRounds = 5
+
+// describeAbsentLabs returns an alert if the labs that still publish are too few for a full step.
+func describeAbsentLabs(activity certificate.Activity, config *genesis.Config) []string {
 	absentWeight := 0
 	for _, lab := range activity.List() {
-		if !lab.IsJoining {
+		if !lab.IsJoining && (lab.IsInactive || lab.MissingRounds >= minAbsentRounds) {
 			absentWeight += config.Weight(lab.Participant)
 		}
 	}
 	rosterWeight := config.TotalWeight() - activity.SumWeight(config, certificate.Joining)
-	presentWeight, minWeight := rosterWeight-absentWeight, config.Settings.ComputeMinActiveWeight(rosterWeight)
-	if inactiveWeight := activity.SumWeight(config, certificate.Inactive); inactiveWeight > 0 && presentWeight > 0 && 2*presentWeight < minWeight {
-		alerts = append(alerts, fmt.Sprintf("Labs with a weight of %d of %d are inactive, which `jinhollow roster show` lists. For full steps without them, "+
-			"remove them by a vote, or use `jinhollow roster propose --set min_active_weight=%v`, which tolerates less faulty weight.",
-			inactiveWeight, rosterWeight, float64(max(1000*presentWeight/rosterWeight, 1))/1000))
+	presentWeight := rosterWeight - absentWeight
+	if presentWeight == 0 || presentWeight >= activity.Thresholds(config).FullStepWeight() {
+		return nil
 	}
-	return alerts
+	alert := fmt.Sprintf("Labs with a weight of %d of %d are absent, which `jinhollow roster show` lists. ", absentWeight, rosterWeight)
+	inactivity := fmt.Sprintf("they are inactive: after `jinhollow roster leave`, or %d rounds as missing.", certificate.InactivityRounds)
+	if 2*presentWeight >= config.Settings.ComputeMinActiveWeight(rosterWeight) {
+		return []string{alert + "Full steps resume once " + inactivity}
+	}
+	// With this share, three quarters of the present weight take a step.
+	share := float64(max(1500*presentWeight/rosterWeight, 1)) / 1000
+	return []string{alert + fmt.Sprintf("For full steps without them, remove them by a vote. Or use `jinhollow roster propose --set min_active_weight=%v`, "+
+		"which tolerates less faulty weight, and applies once %s", share, inactivity)}
 }
 
 // listActivityWarnings says if the labs that publish under config could no longer move the model under next.
