@@ -30,7 +30,7 @@ type outbox struct {
 	copyAt []time.Duration
 
 	ticket *ownTicket
-	// registered holds the keys of registrations, if events may carry those.
+	// registered holds the session slots of registrations, if events may carry those.
 	registrations map[genesis.Participant]*labRegistrations
 	registered    lattice.Bits
 

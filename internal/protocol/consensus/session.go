@@ -53,7 +53,7 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 	if lab == nil {
 		lab = &labRegistrations{copyAt: o.now + o.getCopyDelay(slot)}
 		if o.registrations[registration.Participant] = lab; o.config.Settings.Has(genesis.RuleSessions) {
-			o.registered.Add(slot)
+			o.registered.Add(o.graph.Space.GetSessionSlot(registration.Participant))
 		}
 	}
 	index, isKnown := slices.BinarySearchFunc(lab.greatest, registration, func(a, b certificate.Registration) int { return b.Compare(a) })
@@ -66,8 +66,12 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 // listDueRegistrations returns those that the next own event carries: a deadline event or a cut all that it would not
 // see, and any other event those whose turn has come.
 func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.Registration) {
-	for slot := range o.registered.All() {
-		lab := o.registrations[genesis.Participant(slot)]
+	slots := o.registered
+	if !isDeadlineOrCut {
+		slots = slots.Without(o.followedView.AtLeast(lattice.Accept))
+	}
+	for slot := range slots.All() {
+		lab := o.registrations[genesis.Participant(slot-o.graph.Space.GetSessionSlot(0))]
 		if o.graph.MayCarry(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut) && (isDeadlineOrCut || o.checkOrArmTimer(lab.copyAt)) {
 			due = append(due, lab.greatest[0])
 		}
