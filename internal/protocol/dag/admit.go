@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -84,6 +83,9 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 		g.view.Join(parent.View)
 	}
 	if event.chain, err = g.extendChain(event, c); err != nil {
+		return nil, absent, err
+	}
+	if event.verdicts, err = g.extendVerdicts(selfParent, c); err != nil {
 		return nil, absent, err
 	}
 	var frontier Frontier
@@ -202,15 +204,14 @@ func (g *Graph) checkNovelty(c *candidate, selfParent *Event) error {
 	return nil
 }
 
-// extendChain returns event's chainState. g.view is the join of all its parents' views.
+// extendChain returns event's chainState.
 func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 	previous := event.SelfParent.getChain()
 	isWitness := c.flags&flagWitness != 0
 	if !isWitness && int(c.Sequence)-event.GetLayerCount() > g.maxOrdinaryEvents {
 		return nil, fmt.Errorf("the chain exceeds %d events that are not witnesses", g.maxOrdinaryEvents)
 	}
-	hasVerdicts := len(c.Endorsements)+len(c.Approvals)+len(c.Refusals) > 0
-	if c.flags&(flagWitness|flagDeadline) == 0 && !hasVerdicts && c.DecisionSignature == nil {
+	if c.flags&(flagWitness|flagDeadline) == 0 && c.DecisionSignature == nil {
 		return previous, nil
 	}
 	chain := new(*previous)
@@ -229,93 +230,7 @@ func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 		}
 		chain.hasSigned = true
 	}
-	if !hasVerdicts {
-		return chain, nil
-	}
-	if len(previous.witnesses) > 0 {
-		return nil, errors.New("a verdict follows the creator's cut")
-	}
-	return chain, g.addVerdicts(chain, c)
-}
-
-func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
-	seen := slices.Clone(g.view.AtLeast(lattice.Accept))
-	for _, header := range c.Headers {
-		seen.Add(lattice.Slot(header.Participant))
-	}
-	for _, evidence := range c.Evidence {
-		seen.Add(lattice.Slot(evidence.Participant))
-	}
-	chain.verdictEventCount++
-	if len(c.Endorsements)+len(c.Approvals) > 0 {
-		if chain.endorsingEventCount++; chain.endorsingEventCount > MaxEndorsingEvents && c.flags&flagWitness == 0 {
-			return fmt.Errorf("the chain exceeds %d events with endorsements", MaxEndorsingEvents)
-		}
-	}
-	for _, endorsement := range c.Endorsements {
-		if !endorsement.Participants.IsSubset(seen) {
-			return errors.New("an endorsement names a participant whose header the event does not see")
-		}
-		chain.endorsed = mergeEndorsement(chain.endorsed, endorsement)
-	}
-	if c.Approvals != nil {
-		if !c.Approvals.IsSubset(seen) {
-			return errors.New("an approval names a participant whose header the event does not see")
-		}
-		chain.approved = uniteBits(c.Approvals, chain.approved)
-	}
-	if len(c.Refusals) > 0 {
-		refused := g.Space.NewBits()
-		refused.AddAll(chain.refused)
-		chain.refused = refused
-	}
-	for _, refusal := range c.Refusals {
-		slot := lattice.Slot(refusal.Participant)
-		if !seen.Has(slot) || chain.refused.Has(slot) {
-			return fmt.Errorf("the refusal of participant %d is repeated, or the event does not see its header", slot)
-		}
-		chain.refused.Add(slot)
-	}
-	return nil
-}
-
-// uniteBits returns the union of two immutable sets, of which second may be nil.
-func uniteBits(first, second lattice.Bits) lattice.Bits {
-	if second.IsSubset(first) {
-		return first
-	}
-	union := first.Clone()
-	union.AddAll(second)
-	return union
-}
-
-// AppendEndorsement adds stripes to the entry that has these participants, or appends one.
-func AppendEndorsement(entries []Endorsement, stripes availability.StripeSet, participants lattice.Bits) []Endorsement {
-	for index := range entries {
-		if slices.Equal(entries[index].Participants, participants) {
-			entries[index].Stripes |= stripes
-			return entries
-		}
-	}
-	return append(entries, Endorsement{stripes, participants})
-}
-
-// mergeEndorsement returns the union of added and entries, whose stripes are disjoint, in the same form.
-func mergeEndorsement(entries []Endorsement, added Endorsement) []Endorsement {
-	merged := make([]Endorsement, 0, len(entries)+1)
-	for _, entry := range entries {
-		if common := entry.Stripes & added.Stripes; common != 0 {
-			merged = AppendEndorsement(merged, common, uniteBits(added.Participants, entry.Participants))
-			entry.Stripes, added.Stripes = entry.Stripes&^common, added.Stripes&^common
-		}
-		if entry.Stripes != 0 {
-			merged = append(merged, entry)
-		}
-	}
-	if added.Stripes != 0 {
-		merged = AppendEndorsement(merged, added.Stripes, added.Participants)
-	}
-	return merged
+	return chain, nil
 }
 
 // insertEvent stores a valid event whose other-parents are g.parents, and completes its View.

@@ -52,7 +52,7 @@ type content struct {
 	body           []byte
 }
 
-// candidate is a parsed envelope. It is immutable.
+// candidate is a parsed envelope. It is immutable apart from verdicts.
 type candidate struct {
 	ID
 	content
@@ -60,6 +60,8 @@ type candidate struct {
 	signature signing.Signature
 	envelope  []byte // without hints
 	hints     []byte
+	// verdicts is set at the first admission, so that the nodes of a simulation share it.
+	verdicts *chainVerdicts
 }
 
 func readUint16(reader *wire.Reader) int {

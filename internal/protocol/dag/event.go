@@ -34,6 +34,7 @@ type Event struct {
 	SelfParent  *Event
 
 	chain    *chainState
+	verdicts *chainVerdicts
 	envelope []byte // without hints
 	// hintedParents holds the Index of each other-parent that was ambiguous at admission, which includes all on second branches.
 	hintedParents []int32
@@ -42,13 +43,9 @@ type Event struct {
 // chainState accumulates an event and its self-ancestors. An event that changes
 // none of it shares its self-parent's.
 type chainState struct {
-	witnesses           []*Event      // by layer
-	deadline            *Event        // the first deadline event or cut
-	endorsed            []Endorsement // with disjoint stripes
-	endorsingEventCount int
-	verdictEventCount   int
-	approved, refused   lattice.Bits
-	hasSigned           bool
+	witnesses []*Event // by layer
+	deadline  *Event   // the first deadline event or cut
+	hasSigned bool
 }
 
 var emptyChain = &chainState{}
@@ -98,7 +95,7 @@ func (e *Event) GetDeadlineEvent() *Event { return e.getChain().deadline }
 
 // GetEndorsed returns the participants whose piece of stripe the chain endorses, or nil.
 func (e *Event) GetEndorsed(stripe int) lattice.Bits {
-	return FindEndorsed(e.getChain().endorsed, stripe)
+	return FindEndorsed(e.getVerdicts().endorsed, stripe)
 }
 
 // FindEndorsed is Event.GetEndorsed for a result of Event.GetEndorsements.
@@ -112,19 +109,19 @@ func FindEndorsed(endorsements []Endorsement, stripe int) lattice.Bits {
 }
 
 // GetEndorsements returns all that the chain endorses, as entries with disjoint stripes. The caller must not modify them.
-func (e *Event) GetEndorsements() []Endorsement { return e.getChain().endorsed }
+func (e *Event) GetEndorsements() []Endorsement { return e.getVerdicts().endorsed }
 
 // GetEndorsingEventCount returns the number of the chain's events that carry endorsements or approvals.
-func (e *Event) GetEndorsingEventCount() int { return e.getChain().endorsingEventCount }
+func (e *Event) GetEndorsingEventCount() int { return int(e.getVerdicts().endorsingEventCount) }
 
 // GetVerdictEventCount returns the number of the chain's events that carry endorsements, approvals or refusals.
-func (e *Event) GetVerdictEventCount() int { return e.getChain().verdictEventCount }
+func (e *Event) GetVerdictEventCount() int { return int(e.getVerdicts().verdictEventCount) }
 
 // GetApproved returns the participants whose update the chain approves, or nil.
-func (e *Event) GetApproved() lattice.Bits { return e.getChain().approved }
+func (e *Event) GetApproved() lattice.Bits { return e.getVerdicts().approved }
 
 // GetRefused returns the participants whose update the chain refuses, or nil.
-func (e *Event) GetRefused() lattice.Bits { return e.getChain().refused }
+func (e *Event) GetRefused() lattice.Bits { return e.getVerdicts().refused }
 
 // HasSignedDecision reports whether the chain carries a signature of a decision statement.
 func (e *Event) HasSignedDecision() bool { return e.getChain().hasSigned }
