@@ -301,7 +301,7 @@ func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
 		// Small parts share one announcer up to ChunkBytes. Otherwise each would take a round trip of its own.
 		pendingBytes := flow.GetPendingBytes(s.id)
 		isIdle := pendingBytes == 0 || s.hedgedAt == m.now && int64(pendingBytes)+d.size <= ChunkBytes
-		if !s.contains(d.blob) || m.isSlow(s.id) || !isIdle || flow.GetCapacity(m.now, s.id) == 0 {
+		if !isIdle || !s.contains(d.blob) || m.isSlow(s.id) || flow.GetCapacity(m.now, s.id) == 0 {
 			continue
 		}
 		s.hedgedAt = m.now
@@ -338,10 +338,7 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+searchDelay))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
-		if isAvoided(s) && (isAnnounced || !isSearching) {
-			continue
-		}
-		if s.contains(d.blob) || (isWidelyHeld && (!isAnnounced || isSearching)) {
+		if (s.contains(d.blob) || isWidelyHeld && (!isAnnounced || isSearching)) && (isSearching && !isAnnounced || !isAvoided(s)) {
 			considerPeer(s.id)
 		}
 	}
