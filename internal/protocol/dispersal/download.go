@@ -72,7 +72,11 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 	p := s.peer
 	if s == &p.asHolder {
 		for _, participant := range d.queue {
-			candidates := d.missing[participant] &^ d.entries[participant].pending & p.available[participant]
+			candidates := d.missing[participant] & p.available[participant]
+			if candidates == 0 {
+				continue
+			}
+			candidates &^= d.entries[participant].pending
 			// A slow holder's uplink is left to the chunks that have no other source.
 			if s.state >= sourceBottleneck {
 				candidates = d.removeOffered(participant, candidates)

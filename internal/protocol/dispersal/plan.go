@@ -10,7 +10,7 @@ import (
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (d *downloads) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := d.holders.selectMostlyStoredChunks(), update.ChunkSet(0)
-	spareChunks := d.holders.selectSpareChunks()
+	spareChunks, areKeysOverdue := d.holders.selectSpareChunks(), d.closedAt.IsDue(now-d.timing.ProgressTimeout())
 	d.queue = d.queue[:0]
 	for _, participant := range d.order {
 		e := &d.entries[participant]
@@ -19,7 +19,7 @@ func (d *downloads) planDownloads(now time.Duration) {
 		case stateSealed:
 			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | spareChunks
 			// The lab may have failed, and its key never come.
-			if d.closedAt.IsDue(now - d.timing.ProgressTimeout()) {
+			if areKeysOverdue {
 				needed = 0
 			} else if d.closedAt.IsSet() {
 				needed = d.holders.primaryChunks | d.holders.relayed[participant]
