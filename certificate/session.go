@@ -50,7 +50,7 @@ func (c RoundContext) computeNextSessions(registrations []Registration, nextConf
 	next := make(Sessions, len(c.Config.Members))
 	copy(next, c.Sessions)
 	for _, registration := range registrations {
-		if !registration.IsDeparture() {
+		if registration.NamesSession() {
 			next[registration.Participant] = registration.Session
 		}
 	}
@@ -81,8 +81,20 @@ func NewDeparture(participant genesis.Participant, round uint64) Registration {
 	return Registration{Participant: participant, Round: round}
 }
 
-// IsDeparture reports whether r is the result of NewDeparture. It names no session, and changes none.
-func (r Registration) IsDeparture() bool { return r.Session == 0 }
+// NewAbsence returns the unsigned notice that participant will have no update in round, which therefore need not wait for
+// it. A decision that includes it is as one without it.
+func NewAbsence(participant genesis.Participant, round uint64) Registration {
+	return Registration{Participant: participant, Round: round, Generation: 1}
+}
+
+// NamesSession is false for a departure and an absence, which change no session.
+func (r Registration) NamesSession() bool { return r.Session != 0 }
+
+// IsDeparture reports whether r is the result of NewDeparture.
+func (r Registration) IsDeparture() bool { return !r.NamesSession() && r.Generation == 0 }
+
+// IsAbsence reports whether r is the result of NewAbsence, or has a later generation.
+func (r Registration) IsAbsence() bool { return !r.NamesSession() && r.Generation > 0 }
 
 // Compare orders the registrations of one participant, whatever their signatures. A round decides the greatest that it sees.
 func (r Registration) Compare(other Registration) int {

@@ -341,6 +341,9 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 	}
 	for _, registration := range body.Registrations {
 		r.outbox.addRegistration(registration)
+		if registration.IsAbsence() {
+			r.schedule.absent.Add(lattice.Slot(registration.Participant))
+		}
 	}
 	if body.DecisionSignature != nil {
 		r.certification.addSignature(event.Creator, *body.DecisionSignature)

@@ -12,7 +12,7 @@ import (
 // Phase is how far a Round has come. A Round may skip phases.
 //
 //	To         When
-//	deadline   the timer expires; f+1 deadline events; or a header of every eligible lab
+//	deadline   the timer expires; f+1 deadline events; or a header or absence of every eligible lab
 //	grace      a quorum of deadline events: the round is closed, and labs reveal their keys
 //	voting     the cut is due: see isCutDue
 //	decided    every slot is decided
@@ -55,6 +55,8 @@ type schedule struct {
 
 	// trainers holds the eligible participants that have weight. No other one can have a header.
 	trainers lattice.Bits
+	// absent holds those whose absence notice an event has carried.
+	absent lattice.Bits
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
 	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
@@ -78,7 +80,7 @@ func newSchedule(state *roundState) *schedule {
 	}
 	return &schedule{
 		roundState: state,
-		trainers:   trainers, timely: space.NewBits(), fetchable: space.NewBits(),
+		trainers:   trainers, absent: space.NewBits(), timely: space.NewBits(), fetchable: space.NewBits(),
 		abandoned:    space.NewBits(),
 		verdictsAt:   make([]time.Duration, len(state.config.FullNodes)),
 		seenByCounts: make([]int, len(state.config.Members)),
@@ -266,11 +268,13 @@ func (r *Round) isCutDue() bool {
 	return !r.hasPendingHeader() || r.checkOrArmTimerAfter(r.schedule.closedAt, r.timing.PendingHeaderWait())
 }
 
-// HasAllHeaders reports whether there are eligible participants with weight, and each has a known header or evidence against it.
+// HasAllHeaders reports whether each eligible participant with weight is absent, or has a known header or evidence against it,
+// and at least one has.
 func (r *Round) HasAllHeaders() bool { return r.schedule.hasAllHeaders() }
 
 func (s *schedule) hasAllHeaders() bool {
-	return !s.trainers.IsEmpty() && s.trainers.IsSubset(s.graph.GetKnown().AtLeast(lattice.Accept))
+	awaited := s.trainers.Without(s.graph.GetKnown().AtLeast(lattice.Accept))
+	return awaited.IsSubset(s.absent) && awaited.Count() < s.trainers.Count()
 }
 
 // hasPendingHeader reports whether an unresolved header that some deadline event sees can still become timely.

@@ -92,6 +92,7 @@ type Replica struct {
 
 	now             time.Duration
 	nextMaintenance time.Duration
+	checkpointStart checkpointStart
 	nextTimerSave   time.Duration
 	// ready collects the output, and returned is the last result of Ready.
 	ready, returned Ready
@@ -170,6 +171,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 		r.retryMeasurements()
 		r.updateSuspensions()
 		r.maintainMesh()
+		r.announceLongDownload()
 		if now >= r.nextTimerSave {
 			r.saveTimer()
 		}

@@ -30,7 +30,7 @@ func (r registrar) getLab(participant genesis.Participant) *registeredLab {
 
 // recordLatest reports whether registration has replaced l.latest.
 func (l *registeredLab) recordLatest(registration certificate.Registration) bool {
-	isLater := !registration.IsDeparture() && registration.Compare(l.latest) > 0
+	isLater := registration.NamesSession() && registration.Compare(l.latest) > 0
 	if isLater {
 		l.latest = registration
 	}

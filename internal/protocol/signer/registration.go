@@ -123,7 +123,7 @@ func (s *Signer) startQuery() {
 // of two processes that would resume a round, at least one finds the other.
 func (s *Signer) checkOwnRegistration(peer genesis.Participant, other certificate.Registration) {
 	r, round := &s.registration, s.head.CertifiedRound+1
-	if !s.role.IsMember || other.IsDeparture() || other.Participant != s.role.Self || other == r.Registration || other.Verify(s.head.Config) != nil {
+	if !s.role.IsMember || !other.NamesSession() || other.Participant != s.role.Self || other == r.Registration || other.Verify(s.head.Config) != nil {
 		return
 	}
 	if other.Round > s.handover.namedRound && s.isRival(other.Session) {

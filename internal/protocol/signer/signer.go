@@ -95,6 +95,7 @@ type Machine interface {
 	GetPermission() Permission
 	GetOwnHeader() *certificate.Header
 	GetRefusal() Refusal
+	AnnounceAbsence(now time.Duration)
 	SignHeader(payloadHash signing.Hash, claims certificate.Claims) (certificate.Header, bool)
 
 	ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error)
@@ -133,6 +134,7 @@ type Signer struct {
 	keyCheck     keyCheck
 	handover     handover
 	registration registration
+	absence      absence
 	rounds       roundState
 	registrar    registrar
 }

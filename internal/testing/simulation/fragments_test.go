@@ -51,3 +51,33 @@ func TestLabReplaysLargeAggregatesAfterAPause(t *testing.T) {
 		t.Errorf("got the error %v and the report %+v, expected no violation", err, report)
 	}
 }
+
+// The checkpoint of 4 GB takes the lab's link 160 s. The power loss comes before its first fragment is complete.
+func TestJoinerResumesItsDownloadAndIsNotAwaited(t *testing.T) {
+	report, err := simulateText(t.Context(), `
+		labs = 7
+		full_nodes = 4
+		rounds = 10
+		genesis = {round_period = "30s", fragment_count = 2, update_bits = 1, result_bits = 2}
+		model = {parameters = 500_000_000, trainer = "synthetic"}
+		host = [{nodes = "full", weight = 0}]
+		link = [{round_trip = "20ms", upload_mbit = 1000, download_mbit = 1000}, {nodes = "light", upload_mbit = 110, download_mbit = 200}]
+		publish = [{advised = true}, {nodes = "full", skip = true}]
+		fault = [
+		  {kind = "kill", nodes = "6", round = 1, offset = "1s", disk = "empty"},
+		  {kind = "power_loss", nodes = "6", round = 3, offset = "10s"},
+		]
+		expect = [{nodes = "6", rounds = "9-", outcome = "accept"}]`, nil)
+	if err != nil || len(report.Violations) > 0 {
+		t.Fatalf("got the error %v and the report %+v, expected no violation", err, report)
+	}
+	for _, round := range report.Rounds[1:5] {
+		if round.DeadlineWaitSeconds > 0.5 {
+			t.Errorf("round %d waits %.1f s for its deadline, expected that it closes with the last header", round.Round, round.DeadlineWaitSeconds)
+		}
+	}
+	// The power loss ends the recovery from the first fault.
+	if seconds := *report.Faults[0].RecoverySeconds + *report.Faults[1].RecoverySeconds; seconds > 185 {
+		t.Errorf("the lab has its model after %.0f s, expected at most 185 s", seconds)
+	}
+}

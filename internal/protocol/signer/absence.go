@@ -1,0 +1,36 @@
+package signer
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+)
+
+// absence is the last notice that the process has sent.
+type absence struct {
+	round uint64
+	query *fetch.Query[nodepb.SignerReply]
+}
+
+// AnnounceAbsence tells a sample of the full nodes, once per round, not to wait for the lab's update in the network's round.
+// It does nothing unless that round names this process, so no other one with the key is about to publish.
+func (s *Signer) AnnounceAbsence(now time.Duration) {
+	round, config := s.head.CertifiedRound+1, s.head.Config
+	if s.absence.round == round || s.state != stateRunning || !s.role.IsMember || config.Weight(s.role.Self) == 0 || !config.AcceptsUpdates() ||
+		round != s.currentThrough || s.head.Sessions.Get(s.role.Self) != s.handover.session {
+		return
+	}
+	s.Tick(now)
+	s.absence.query.Cancel()
+	notice := certificate.NewAbsence(s.role.Self, round).Sign(config.NetworkID, s.options.Key)
+	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: notice.Append(nil)}})
+	s.absence = absence{round, s.queries.Start(&fetch.Query[nodepb.SignerReply]{
+		Peers: s.role.ShufflePeers(s.options.Random), Required: s.role.GetSampleSize(), BuildRequest: func() []byte { return request },
+		Accept: func(_ genesis.Participant, reply *nodepb.SignerReply) bool {
+			return reply.GetRegistration() != nil || round <= s.head.GetDecidedRound()
+		},
+	})}
+}
