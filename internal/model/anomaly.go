@@ -30,8 +30,16 @@ const (
 // Anomalies holds what the aggregates show of one round's updates. The zero value is empty. It is immutable.
 type Anomalies struct {
 	scores []byte
-	// steadiness has, for each lab with an earlier update, a value from 0 for a lab like most to 1 for one with other data.
-	steadiness map[int]float64
+	// profiles has an entry for each lab with an earlier update.
+	profiles map[int]profile
+}
+
+// profile says how far a lab's updates are those of a lab with other data. Both values are from 0 to 1.
+type profile struct {
+	// steadiness is positive if they change less than the typical lab's.
+	steadiness float64
+	// foreignness is positive if they have under half of the typical agreement, and change hardly more.
+	foreignness float64
 }
 
 // GetScores returns the codec.Trailer.Scores of a lab that measures nothing itself.
@@ -46,7 +54,7 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 	if len(rounds) == 0 {
 		return Anomalies{}
 	}
-	a, c := Anomalies{make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), map[int]float64{}}, compareSignatures(rounds)
+	a, c := Anomalies{make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), map[int]profile{}}, compareSignatures(rounds)
 	if len(c.changes) == 0 {
 		return a
 	}
@@ -69,7 +77,8 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 		}
 		unlikeness := min(max(c.measureInversion(lab), c.measureHiddenOpposition(lab), noise), maxUnlikeness)
 		a.putScore(lab, max(unlikeness, c.measureReplay(lab), c.measureCopy(index), c.measureReuse(lab)))
-		a.steadiness[lab.participant] = clamp(5*(1-c.getChangeRatio(lab)), 0, 1)
+		ratio, agreement := c.getChangeRatio(lab), lab.agreement/max(c.typical.agreement, 4*c.getNoise())
+		a.profiles[lab.participant] = profile{clamp(5*(1-ratio), 0, 1), clamp((0.5-agreement)/0.3, 0, 1) * clamp(5*(1.25-ratio), 0, 1)}
 	}
 	return a
 }
@@ -86,7 +95,9 @@ func (c *comparison) measureInversion(lab *change) float64 {
 func (c *comparison) getChanceResponse(lab *change) float64 {
 	// Where few signs change, those are the same few in all labs.
 	noise := 1 / math.Sqrt(max(2*lab.distance*c.bitCount, 1))
-	return max(1.7*noise, 1.5*c.typical.responseSpread) / math.Sqrt(c.getPeerShare())
+	// Labs whose updates agree far more than they differ have no such noise, and their responses differ with their step counts.
+	spread := c.typical.responseSpread * clamp(2.5-c.typical.agreement/max(c.typical.spread, c.getNoise()), 0, 1)
+	return max(1.7*noise, 1.5*spread) / math.Sqrt(c.getPeerShare())
 }
 
 // measureNoise finds an update that changes by noise alone, where those of the other labs have a signal. A steady lab may have too

@@ -10,12 +10,17 @@ import (
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
-// maxSteadyCost bounds the cost that an update's effect disregards, in multiples of the typical magnitude. Honest labs with
-// another language have reached 2.3.
-const maxSteadyCost = 4
+// These are multiples of a round's typical magnitude. journal/averaged-scores.md has the measurements behind them.
+const (
+	// maxSteadyCost bounds the cost that an update's effect disregards. Honest labs with another language have reached 2.3.
+	maxSteadyCost = 4
+	// foreignAllowance is added to the effect of a lab with other data, which cannot lower the scorer's loss as a like one does.
+	foreignAllowance = 2
+)
 
-// steadyAllowance is added to the effect of a steady lab. A third of the weight with no effect would just miss the target of the reputation.
-const steadyAllowance = 0.3
+// scoreMemory is the share of its previous effect and response that a scorer keeps. That divides their noise by 2.4, and with it
+// the distance by which false scores move a median.
+const scoreMemory = 0.7
 
 // Scorer lets one lab score the updates of a round. Its arithmetic is the lab's own, and no part of consensus.
 //
@@ -24,8 +29,8 @@ const steadyAllowance = 0.3
 //
 //   - By the trapezoid rule, an update's part of the decrease of the scorer's loss, curvature included, is its inner product
 //     with the mean of the gradients before and after the step. The effect disregards the steady cost: what the previous update
-//     would also have cost, at both ends of the step. Poison that follows the gradient or the model's steps has little of it.
-//     That applies only to a lab whose updates change less than the typical lab's.
+//     would also have cost. Poison that follows the gradient or the model's steps has little of it.
+//     That applies only to a lab with the profile of other data, and up to the median effect.
 //   - The response is the inner product of the two labs' changes from the previous update. Training on any data responds to a
 //     step of the model in a similar way, and a flipped update in the opposite way.
 type Scorer struct {
@@ -88,43 +93,87 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	}
 	before, after, change := s.sketchVector(probe.Before), s.sketchVector(probe.After), s.sketchVector(s.computeOwnChange())
 	own := s.current.decodeSketch(self)
-	var others []genesis.Participant
-	var weights []int
-	var values [codec.ScoreKindCount][]float64
-	var steadyCosts []float64
+	var measurements []measurement
 	for participant := range genesis.Participant(len(s.current.roster)) {
 		update, previous := s.current.decodeSketch(participant), s.previous.decodeSketch(participant)
 		norm, previousNorm := math.Sqrt(update.multiply(update)), math.Sqrt(previous.multiply(previous))
 		if participant == self || norm == 0 {
 			continue
 		}
-		steadyCost, response := 0.0, change.current.multiply(update)/norm
+		m := measurement{participant: int(participant)}
+		m.values[codec.Effect] = (before.current.multiply(update) + after.current.multiply(update)) / 2
+		m.values[codec.Agreement], m.values[codec.Response] = own.multiply(update), change.current.multiply(update)/norm
 		if previousNorm > 0 {
-			steadyCost = max(-max(before.previous.multiply(previous), after.previous.multiply(previous)), 0) * norm / previousNorm
-			response -= change.previous.multiply(previous) / previousNorm
+			m.steadyCost = max(-(before.previous.multiply(previous)+after.previous.multiply(previous))/2, 0) * norm / previousNorm
+			m.values[codec.Response] -= change.previous.multiply(previous) / previousNorm
 		}
-		others, weights, steadyCosts = append(others, participant), append(weights, s.current.roster[participant]), append(steadyCosts, steadyCost)
-		values[codec.Effect] = append(values[codec.Effect], (before.current.multiply(update)+after.current.multiply(update))/2)
-		values[codec.Agreement] = append(values[codec.Agreement], own.multiply(update))
-		values[codec.Response] = append(values[codec.Response], response)
-	}
-	typicalEffect := findTypicalMagnitude(values[codec.Effect], weights)
-	for index, steadyCost := range steadyCosts {
-		share, isKnown := s.anomalies.steadiness[int(others[index])]
-		values[codec.Effect][index] += share * steadyAllowance * typicalEffect
-		if !isKnown {
-			share = 1
-		}
-		values[codec.Effect][index] += share * min(steadyCost, maxSteadyCost*typicalEffect)
+		measurements = append(measurements, m)
 	}
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
 	copy(scores, s.anomalies.scores)
-	for kind := range values {
-		for index, typical := 0, findTypicalMagnitude(values[kind], weights); typical > 0 && index < len(others); index++ {
-			scores[codec.ScoreKindCount*int(others[index])+kind] = byte(encodeScore(values[kind][index] / typical))
-		}
+	if len(measurements) > 0 {
+		s.putScores(scores, measurements, codec.Agreement, 0)
+		s.putScores(scores, measurements, codec.Response, scoreMemory)
+		s.exemptOtherData(measurements, scores)
+		s.putScores(scores, measurements, codec.Effect, scoreMemory)
 	}
 	return scores, nil
+}
+
+// measurement holds a scorer's inner products with one lab's update, in any unit.
+type measurement struct {
+	participant int
+	values      [codec.ScoreKindCount]float64
+	steadyCost  float64
+}
+
+// findTypical returns the weighted median of one kind of value, and that of its magnitudes.
+func (s *Scorer) findTypical(measurements []measurement, kind codec.ScoreKind) (median, magnitude float64) {
+	var values, magnitudes []float64
+	var weights []int
+	for _, m := range measurements {
+		values, magnitudes = append(values, m.values[kind]), append(magnitudes, math.Abs(m.values[kind]))
+		weights = append(weights, s.current.roster[m.participant])
+	}
+	if rank := weighted.Sum(weights) / 2; weighted.Sum(weights) > 0 {
+		return weighted.Sort(values, weights).Select(rank), weighted.Sort(magnitudes, weights).Select(rank)
+	}
+	return 0, 0
+}
+
+// exemptOtherData raises the effects of the labs with the profile of other data, by the responses in scores. A new lab may be one.
+func (s *Scorer) exemptOtherData(measurements []measurement, scores []byte) {
+	median, magnitude := s.findTypical(measurements, codec.Effect)
+	// A response of minResponse ends the exemption. No lab can forge it, as it can its profile. It is far lower where responses are noise.
+	medianResponse, responseMagnitude := s.findTypical(measurements, codec.Response)
+	minResponse := 2.7*clamp(medianResponse/max(responseMagnitude, math.SmallestNonzeroFloat64), 0, 1) - 3
+	for index, m := range measurements {
+		lab, hasProfile := s.anomalies.profiles[m.participant]
+		if !hasProfile {
+			lab = profile{steadiness: 1, foreignness: 0.5}
+		}
+		allowance := max(lab.steadiness, lab.foreignness)*min(m.steadyCost, maxSteadyCost*magnitude) + lab.foreignness*foreignAllowance*magnitude
+		if response := Score(scores[codec.ScoreKindCount*m.participant+int(codec.Response)]).toRatio(); response != nil {
+			allowance *= clamp(1-*response/minResponse, 0, 1)
+		}
+		measurements[index].values[codec.Effect] += clamp(median-m.values[codec.Effect], 0, allowance)
+	}
+}
+
+// putScores writes one kind of score. Each keeps the share memory of that in the scorer's own update of the round.
+func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, memory float64) {
+	var earlierScores []byte
+	if s.current.OwnPieces != nil {
+		earlierScores = s.current.layout.ReadTrailer(s.current.OwnPieces[0]).Scores
+	}
+	_, magnitude := s.findTypical(measurements, kind)
+	for index := 0; magnitude > 0 && index < len(measurements); index++ {
+		ratio, offset := measurements[index].values[kind]/magnitude, codec.ScoreKindCount*measurements[index].participant+int(kind)
+		if offset < len(earlierScores) && earlierScores[offset] != 0 {
+			ratio += memory * (*Score(earlierScores[offset]).toRatio() - ratio)
+		}
+		scores[offset] = byte(encodeScore(ratio))
+	}
 }
 
 // computeOwnChange returns the difference of the directions of the lab's two updates, or nil if it lacks one.
@@ -178,17 +227,6 @@ func (s *Scorer) sketchVector(values []float32) sketchedVector {
 		return sums
 	}
 	return sketchedVector{sumBlocks(s.current.Sketches), sumBlocks(s.previous.Sketches)}
-}
-
-func findTypicalMagnitude(values []float64, weights []int) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	magnitudes := make([]float64, len(values))
-	for index, value := range values {
-		magnitudes[index] = math.Abs(value)
-	}
-	return weighted.Sort(magnitudes, weights).Select(weighted.Sum(weights) / 2)
 }
 
 // encodeScore takes a multiple of the typical magnitude.

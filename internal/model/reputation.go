@@ -16,8 +16,8 @@ import (
 const (
 	// reputationRecovery is what a reputation regains per cycle of the fragments.
 	reputationRecovery = 8
-	// maxCutoff is so far above any deficit that its factors are nearly full.
-	maxCutoff = 1 << 24
+	// minCutoff keeps a small deficit from costing a whole reputation. maxCutoff is so far above any that its factors are nearly full.
+	minCutoff, maxCutoff = unitScore, 1 << 24
 
 	// Harm above maxFreeHarm bounds the reputation, down to minHarmedReputation. With no weight at all, the model would never
 	// learn an honest lab's data again, and its scores would not recover.
@@ -25,7 +25,9 @@ const (
 
 	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
 	// mostly noise, and minTolerance once that is a whole unit.
-	minTolerance, maxTolerance = 64, 154
+	minTolerance, maxTolerance = 32, 102
+	// Harm recovers by maxRecovery per cycle while the median scores have no shortfall, and by minRecovery once that is a quarter of a unit.
+	minRecovery, maxRecovery = 16, 154
 	// Harm counts the shortfalls beyond it, each of at most one unit, so that two units reach certificate.MaxPaidHarm.
 	scorePerHarm = 2 * unitScore / (certificate.MaxPaidHarm + 1)
 )
@@ -93,10 +95,10 @@ func (t scoreTable) sortPresent(roster Roster) (_ weighted.Values[int], totalWei
 // computeFactors returns a factor for each lab's reputation, in units of 1/FullReputation. They are all full while the
 // weighted mean score reaches a target that two thirds of the weight reach, so a minority with other data keeps its
 // share. Otherwise they fall with each lab's deficit, just enough for the mean to reach the target.
-func (t scoreTable) computeFactors(roster Roster, faultyWeight int) []int {
+func (t scoreTable) computeFactors(roster Roster) []int {
 	var target int
 	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
-		target = min(2*sorted.Select(totalWeight/2)/3, sorted.Select(max(min(faultyWeight, totalWeight-1-faultyWeight), 0)))
+		target = min(4*sorted.Select(totalWeight/2)/5, sorted.Select(totalWeight/3))
 	}
 	factors := make([]int, len(t))
 	// A lab whose deficit reaches cutoff has the factor 0.
@@ -112,7 +114,7 @@ func (t scoreTable) computeFactors(roster Roster, faultyWeight int) []int {
 		}
 		return excess < 0
 	}
-	missesTarget(sort.Search(maxCutoff, func(index int) bool { return missesTarget(index + 1) }))
+	missesTarget(max(sort.Search(maxCutoff, func(index int) bool { return missesTarget(index + 1) }), minCutoff))
 	return factors
 }
 
@@ -123,7 +125,7 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 		bounds[kind] = j.combineScores(codec.ScoreKind(kind))
 		j.scores[kind] = bounds[kind].median
 	}
-	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster, j.faultyWeight), j.computeHarms(bounds)
+	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster), j.computeHarms(bounds)
 	for participant := range j.Roster {
 		standing := previous.Get(genesis.Participant(participant))
 		if harms[participant] < 0 {
@@ -155,28 +157,43 @@ func (t scoreTable) findMedian(roster Roster) int {
 	return 0
 }
 
-// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. An
-// update like the typical one should have the typical effect, and an unlike one at least none. Every response should be at least 0.
+// expectation holds the scores from which each lab's shortfalls follow, and the typical ones.
+type expectation struct {
+	effects, agreements, responses scoreTable
+	typicalEffect, typicalResponse int
+}
+
+// computeShortfalls returns 0 for a score that is absent. An update like the typical one should have the typical effect, and an
+// unlike one at least none. Every response should be at least 0.
+func (e expectation) computeShortfalls(participant int) (effectShortfall, responseShortfall int) {
+	if effect, agreement := e.effects[participant], e.agreements[participant]; effect != 0 && agreement != 0 {
+		effectShortfall = min(e.typicalEffect, scaleByScore(e.typicalEffect, agreement.decode())) - effect.decode()
+	}
+	if response := e.responses[participant]; response != 0 {
+		responseShortfall = min(e.typicalResponse, 0) - response.decode()
+	}
+	return effectShortfall, responseShortfall
+}
+
+// computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. It grows
+// by the bounds that favour the lab, so false scores hardly raise it. It recovers by the medians, so they hardly lower it either.
 // An anomaly is a change of the harm already. A lab that alone lacks one had no update, and a pause must not recover its credit.
-// Each score is taken at the bound that favours the lab, so false scores hardly raise its harm.
 func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int {
-	effects, agreements, responses := bounds[codec.Effect].high, bounds[codec.Agreement].low, bounds[codec.Response].high
-	typicalEffect, typicalResponse := bounds[codec.Effect].low.findMedian(j.Roster), bounds[codec.Response].low.findMedian(j.Roster)
+	effects, agreements, responses := bounds[codec.Effect], bounds[codec.Agreement], bounds[codec.Response]
+	favouring := expectation{effects.high, agreements.low, responses.high, effects.low.findMedian(j.Roster), responses.low.findMedian(j.Roster)}
+	median := expectation{effects.median, agreements.median, responses.median, effects.median.findMedian(j.Roster), responses.median.findMedian(j.Roster)}
 	computeExcess := func(shortfall, typical int) int {
 		return shortfall - maxTolerance + scaleByScore(maxTolerance-minTolerance, typical)
 	}
 	harms, anomalies := make([]int, len(j.Roster)), bounds[codec.Anomaly].low
 	hasAnomalies := slices.Max(anomalies) != 0
 	for participant := range harms {
-		var effectShortfall, responseShortfall int
-		if effect, agreement := effects[participant], agreements[participant]; effect != 0 && agreement != 0 {
-			effectShortfall = min(typicalEffect, scaleByScore(typicalEffect, agreement.decode())) - effect.decode()
+		effectShortfall, responseShortfall := favouring.computeShortfalls(participant)
+		excess := min(max(computeExcess(effectShortfall, favouring.typicalEffect), computeExcess(responseShortfall, favouring.typicalResponse)), unitScore)
+		if excess <= 0 {
+			effectShortfall, responseShortfall = median.computeShortfalls(participant)
+			excess = min(2*max(effectShortfall, responseShortfall, 0)-maxRecovery, -minRecovery)
 		}
-		if response := responses[participant]; response != 0 {
-			responseShortfall = min(typicalResponse, 0) - response.decode()
-		}
-		excess := max(computeExcess(effectShortfall, typicalEffect), computeExcess(responseShortfall, typicalResponse))
-		excess = min(max(excess, -unitScore), unitScore)
 		if anomaly := anomalies[participant]; anomaly != 0 {
 			excess = max(excess, anomaly.decode())
 		} else if hasAnomalies {

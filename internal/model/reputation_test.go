@@ -81,7 +81,7 @@ func TestFalseScoresCostNoCreditWhereScoresAreNoise(t *testing.T) {
 }
 
 func TestStandingsFollowTheScores(t *testing.T) {
-	typical, flipped, otherData, worst := ratios{1, 1, 1, -0.4}, ratios{-1, -1, -1}, ratios{0, -1, 0}, ratios{-60, 60, -60, 60}
+	typical, flipped, otherData, worst := ratios{1, 1, 1, -0.4}, ratios{-1, -1, -1}, ratios{1, -1, 0}, ratios{-60, 60, -60, 60}
 	for name, test := range map[string]struct {
 		// The last lastCount labs get the scores last from the first scorerCount labs, and give framing to the others.
 		labCount, lastCount, scorerCount int
@@ -95,6 +95,7 @@ func TestStandingsFollowTheScores(t *testing.T) {
 		"only the anomaly shows an attack":  {100, 1, 99, ratios{1, 1, 1, 1}, true, false, false},
 		"only the response shows a flip":    {10, 3, 7, ratios{0, -1, -1}, true, false, false},
 		"a third has other data":            {10, 3, 7, otherData, false, true, true},
+		"a third has no effect":             {10, 3, 7, ratios{0, 0, 0}, false, false, true},
 		"one lab takes few steps":           {10, 1, 9, ratios{0.1, 0.1}, false, true, true},
 		"half of the labs score":            {10, 3, 5, flipped, false, false, false},
 		"a third alone cannot lower scores": {10, 3, 3, worst, false, true, true},
@@ -139,14 +140,14 @@ func TestHarmDoesNotRecoverWhileALabHasNoUpdateToScore(t *testing.T) {
 			return append(buildScores(3, 0, typical, typical), make([]byte, codec.ScoreKindCount)...)
 		})
 	}
-	for round := range 8 {
+	for round := range 4 {
 		if standing := n.standings.Get(3); standing.IsPaid() {
 			t.Fatalf("after %d ordinary updates the lab has the standing %+v, expected no credit", round, standing)
 		}
 		n.runRound(vectors, func(int) []byte { return buildScores(4, 0, typical, typical) })
 	}
 	if standing := n.standings.Get(3); !standing.IsPaid() {
-		t.Errorf("after 8 ordinary updates the lab has the standing %+v, expected credit", standing)
+		t.Errorf("after 4 ordinary updates the lab has the standing %+v, expected credit", standing)
 	}
 }
 
@@ -196,7 +197,7 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 		sampled = append(sampled, gradient[span.Start:span.End]...)
 	}
 	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
-	for lab, expected := range map[int][2]float64{1: {1, 1}, 4: {0.5, 0.5}, 5: {steadyAllowance, -1}, 6: {-1, -1}} {
+	for lab, expected := range map[int][2]float64{1: {1, 1}, 4: {0.5, 0.5}, 5: {1, -1}, 6: {-1, -1}} {
 		for kind := range expected {
 			if actual := *Score(scores[codec.ScoreKindCount*lab+kind]).toRatio(); math.Abs(actual-expected[kind]) > 0.15 {
 				t.Errorf("score %d of lab %d is %.2f, expected %.1f", kind, lab, actual, expected[kind])

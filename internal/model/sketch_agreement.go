@@ -101,7 +101,7 @@ func (c *comparison) compareSketches(sketches Sketches) {
 	agreements, lowest := c.computeStripeAgreements(sketches), map[*change]lowestAgreements{}
 	for stripe := range sketches.stripeBlockCounts {
 		// A tensor with large values counts more in a sketch than in a signature. Where most labs agree on it, one with other data opposes them as much.
-		excess := c.findQuantile(2, 3, func(lab *change) float64 { return agreements[lab][stripe] }) - max(c.typical.agreement, 0)
+		excess := c.findQuantile(2, 3, func(lab *change) float64 { return agreements[lab][stripe] }) - sketchAgreementRatio*max(c.typical.agreement, 0)
 		for _, lab := range c.changes {
 			agreements[lab][stripe] += sketchAgreementRatio * max(excess, 0)
 		}
@@ -120,10 +120,10 @@ func (c *comparison) compareSketches(sketches Sketches) {
 	}
 }
 
-// getOppositionUnit returns the magnitude of the typical agreement, or what chance gives if that is more. The noise of a tiny model
+// getOppositionUnit returns two thirds of the magnitude of the typical agreement, or what chance gives if that is more. The noise of a tiny model
 // has a low rank, so its labs oppose each other strongly by chance.
 func (c *comparison) getOppositionUnit() float64 {
-	return max(math.Abs(c.typical.agreement), max(4*c.getNoise(), 3.2*c.typical.spread)/math.Sqrt(c.getPeerShare()))
+	return max(math.Abs(c.typical.agreement)*2/3, max(4*c.getNoise(), 3.2*c.typical.spread)/math.Sqrt(c.getPeerShare()))
 }
 
 // measureHiddenOpposition finds an update that opposes most others in some stripes or in all, and whose signature does not show it.

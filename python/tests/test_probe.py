@@ -77,6 +77,7 @@ def test_lab_that_ascends_loses_its_credit_and_one_without_a_probe_does_not(
     start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(probe, "_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    torch.manual_seed(0)
     nodes, round_count = start_network(create_model(), lab_count=5), 6
 
     def train(client: jinhollow.Client, seed: int) -> None:

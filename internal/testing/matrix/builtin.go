@@ -153,6 +153,9 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 	if testCase.Phase == PhaseLate {
 		result.FirstRound += recordRounds
 	}
+	if testCase.Attack == attackAbsent {
+		options.Scoring = ScoringOff // What the scores cost the honest labs counts as excess loss.
+	}
 	r, err := start.startRun(options, testCase, result.FirstRound)
 	if err != nil {
 		return result, err

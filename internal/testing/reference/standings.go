@@ -88,18 +88,19 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 	median := findMedian(decodeScores(round.combineScores(stripe, 0, getLowRank)), round.Weights)
 	medianResponse := findMedian(decodeScores(round.combineScores(stripe, 2, getLowRank)), round.Weights)
 	var target int64
-	computeTolerance := func(median int64) int64 { return 154 - 90*min(max(median, 0), 256)/256 }
-	if sorted, faultyWeight := repeatByWeight(effects, round.Weights), int(round.getFaultyWeight()); len(sorted) > 0 {
-		target = min(2*sorted[len(sorted)/2]/3, sorted[max(min(faultyWeight, len(sorted)-1-faultyWeight), 0)])
+	computeTolerance := func(median int64) int64 { return 102 - 70*min(max(median, 0), 256)/256 }
+	if sorted := repeatByWeight(effects, round.Weights); len(sorted) > 0 {
+		target = min(4*sorted[len(sorted)/2]/5, sorted[len(sorted)/3])
 	}
 	computeFactor := func(effect, cutoff int64) int64 { return 255 - 255*min(max(target-effect, 0), cutoff)/cutoff }
-	cutoff := int64(sort.Search(1<<24, func(index int) bool {
+	cutoff := int64(max(256, sort.Search(1<<24, func(index int) bool {
 		var sum int64
 		for participant, effect := range effects {
 			sum += int64(round.Weights[participant]) * computeFactor(effect, int64(index+1)) * (effect - target)
 		}
 		return sum < 0
-	}))
+	})))
+	medianAgreements, medianResponses := decodeScores(agreementBytes), decodeScores(responseBytes)
 	for participant := range round.Weights {
 		standing := m.GetStanding(participant)
 		effect, hasEffect := effects[participant]
@@ -111,7 +112,17 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 			responseShortfall = min(medianResponse, 0) - response
 		}
 		excess := max(shortfall-computeTolerance(median), responseShortfall-computeTolerance(medianResponse))
-		excess = min(max(excess, -256), 256)
+		if excess = min(excess, 256); excess <= 0 {
+			var medianShortfall int64
+			if agreement, hasAgreement := medianAgreements[participant]; hasEffect && hasAgreement {
+				typical := findMedian(effects, round.Weights)
+				medianShortfall = max(min(typical, typical*min(max(agreement, 0), 256)/256)-effect, 0)
+			}
+			if response, hasResponse := medianResponses[participant]; hasResponse {
+				medianShortfall = max(medianShortfall, min(findMedian(medianResponses, round.Weights), 0)-response)
+			}
+			excess = min(2*medianShortfall-154, -16)
+		}
 		if anomaly, hasAnomaly := anomalies[participant]; hasAnomaly {
 			excess = max(excess, anomaly)
 		} else if len(anomalies) > 0 {
