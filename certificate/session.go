@@ -17,7 +17,7 @@ type Sessions []Session
 
 // Get returns 0 for a participant that s lacks.
 func (s Sessions) Get(participant genesis.Participant) Session {
-	if participant < 0 || int(participant) >= len(s) {
+	if uint64(participant) >= uint64(len(s)) {
 		return 0
 	}
 	return s[participant]

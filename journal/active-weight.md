@@ -15,6 +15,8 @@ The same total W also sets F, the weight above which some lab is honest, so any 
 A vote that changes an earlier lab's weight admits all at once. Otherwise "remove three of four, add 50" would leave one lab training alone. Keeping the old
 total as a floor would avoid that stop, but a raised weight then has no bound that follows from the assumption. The proposal warns when the labs that publish would no longer suffice.
 
+Admission is final. Faulty labs can start early to bring it forward, and then stop: the model then waits for half of the new roster, as it did before this rule.
+
 Joining labs earn credit without being scored, as in any round without a step. Withholding it would make starting early a loss, and then nobody would.
 
 ## Inactivity

@@ -217,7 +217,13 @@ func (s successor) buildNodeFiles(config node.ConfigFile, genesisText []byte) (_
 		}
 		*path = name
 	}
-	config.PeerAddresses = map[genesis.Participant]string{}
+	var revealDelegates []genesis.Participant
+	for _, previous := range config.RevealDelegates {
+		if participant, survives := s.participants[previous]; survives {
+			revealDelegates = append(revealDelegates, participant)
+		}
+	}
+	config.RevealDelegates, config.PeerAddresses = revealDelegates, map[genesis.Participant]string{}
 	for previous, address := range s.predecessor.Addresses {
 		if participant, survives := s.participants[previous]; survives && s.members[participant].Address == s.predecessor.Members[previous].Address {
 			config.PeerAddresses[participant] = address

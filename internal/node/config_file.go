@@ -107,7 +107,7 @@ func parseConfigFile(data []byte, directory string) (*ConfigFile, error) {
 		}
 	}
 	for _, participant := range config.RevealDelegates {
-		if participant < 0 || participant >= genesis.MaxMembers {
+		if participant >= genesis.MaxMembers {
 			return nil, fmt.Errorf("reveal_delegates has %d, expected the participant number of a full node", participant)
 		}
 	}
