@@ -49,6 +49,11 @@ func (r *replica) translate(slot lattice.Slot, value lattice.Value) naiveValue {
 	switch {
 	case value.Level != lattice.Accept:
 		return naiveValue{level: value.Level}
+	case slot > r.Space.GetSeedSlot():
+		view := r.Space.NewBuilder()
+		view.Set(slot, value)
+		registration, _ := r.FindRegistration(&view.Vector, genesis.Participant(slot-r.Space.GetSessionSlot(0)))
+		return rankRegistration(registration)
 	case slot == r.Space.GetSeedSlot():
 		return naiveValue{value.Level, r.GetTicketOutput(value.Variant)}
 	case slot == r.Space.GetChangeSlot():
@@ -62,7 +67,7 @@ type randomDAG struct {
 	*replica
 	network testnetwork.Network
 	random  *rand.Rand
-	// slots are the participants that publish, the change slot and the seed slot.
+	// slots are the participants that publish, the change slot, the seed slot and two session slots.
 	slots     []int
 	byCreator [][]*dag.Event
 	naive     []*naiveEvent // by Event.Index
@@ -72,7 +77,7 @@ func newRandomDAG(t *testing.T, seed uint64) *randomDAG {
 	random := rand.New(rand.NewPCG(seed, 0))
 	creatorCount := 4 + random.IntN(1+random.IntN(7))
 	labCount := []int{creatorCount + 2, 62, 63, 64, 70}[random.IntN(5)]
-	d := &randomDAG{random: random, slots: []int{0, 1, 2, 3, labCount - 2, labCount - 1, labCount, labCount + 1}, byCreator: make([][]*dag.Event, creatorCount)}
+	d := &randomDAG{random: random, slots: []int{0, 1, 2, 3, labCount - 2, labCount - 1, labCount, labCount + 1, labCount + 2, 2*labCount + 1}, byCreator: make([][]*dag.Event, creatorCount)}
 	d.network = testnetwork.New(labCount, creatorCount, func(file *genesis.File) {
 		file.Name, file.Settings.Stripes = fmt.Sprint(seed), 1+random.IntN(3)
 		if seed >= uint64(*dagCount) {
@@ -103,6 +108,13 @@ func (d *randomDAG) newHeader(slot lattice.Slot, variant int) certificate.Header
 func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 	var body dag.Body
 	switch slot := d.slots[d.random.IntN(len(d.slots))]; {
+	case lattice.Slot(slot) > d.Space.GetSeedSlot():
+		if participant := slot - int(d.Space.GetSessionSlot(0)); d.Config.Settings.Has(genesis.RuleSessions) {
+			registration := certificate.Registration{
+				Participant: genesis.Participant(participant), Round: 1, Generation: d.random.Uint32N(3), Session: certificate.Session(d.random.IntN(3)),
+			}
+			body.Registrations = []certificate.Registration{registration.Sign(d.Config.NetworkID, d.network.Keys[participant])}
+		}
 	case lattice.Slot(slot) == d.Space.GetSeedSlot():
 		if mayCut && d.Config.Settings.Has(genesis.RuleSeed) {
 			body.Ticket = new(d.NewTicket(genesis.Participant(draft.Creator), d.network.Keys[draft.Creator]))

@@ -91,6 +91,11 @@ func (r naiveRules) join(slot lattice.Slot, first, second naiveValue) naiveValue
 	return second
 }
 
+// rankRegistration gives a greater registration a smaller hash. Generations and sessions are below 256.
+func rankRegistration(registration certificate.Registration) naiveValue {
+	return naiveValue{lattice.Accept, signing.Hash{^byte(registration.Generation), ^byte(registration.Session)}}
+}
+
 func (r naiveRules) getOwnView(cut *naiveEvent, slot lattice.Slot) naiveValue {
 	var view naiveValue
 	for ancestor := range cut.collectAncestors(map[*naiveEvent]bool{}) {
@@ -106,6 +111,11 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot lattice.Slot) naiveValue {
 		}
 		if ticket := ancestor.body.Ticket; ticket != nil && slot == lattice.Slot(len(r.config.Members)+1) {
 			view = r.join(slot, view, naiveValue{lattice.Accept, ticket.Output()})
+		}
+		for _, registration := range ancestor.body.Registrations {
+			if int(slot) == len(r.config.Members)+2+int(registration.Participant) {
+				view = r.join(slot, view, rankRegistration(registration))
+			}
 		}
 		if change := ancestor.body.Change; change != nil && slot == lattice.Slot(len(r.config.Members)) {
 			view = r.join(slot, view, naiveValue{lattice.Accept, change.Digest(r.config.NetworkID)})

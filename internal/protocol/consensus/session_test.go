@@ -1,0 +1,51 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+func (c *cluster) register(node int, participant genesis.Participant, generation uint32) {
+	c.t.Helper()
+	registration := certificate.Registration{Participant: participant, Round: 1, Generation: generation, Session: certificate.Session(100 - generation)}
+	if err := c.nodes[node].AddRegistration(c.Now(), registration.Sign(c.Config.NetworkID, c.Keys[participant])); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func TestDecisionNamesTheGreatestRegistrationThatOneNodeHadBeforeTheDeadline(t *testing.T) {
+	for _, state := range []genesis.RunState{genesis.Running, genesis.Paused} {
+		c := newCluster(t, 9, 7, nil, func(file *genesis.File) { file.Settings.State = state })
+		c.register(0, 7, 1)
+		c.runUntil(10 * time.Second)
+		c.register(1, 7, 2)
+		c.runUntil(testPeriod - testStep)
+		c.register(2, 8, 1)
+		c.step()
+		c.restart(2, c.nodes[2].records[:c.nodes[2].syncedCount])
+		c.runUntil(testPeriod + time.Minute)
+		for index, node := range c.nodes {
+			if decision, expected := node.GetDecision(), (certificate.Sessions{7: 98, 8: 99}); decision == nil || !slices.Equal(decision.Sessions, expected) {
+				t.Fatalf("state %v: node %d has the decision %+v, expected the sessions %v", state, index, decision, expected)
+			}
+		}
+	}
+}
+
+func TestRegistrationsOfOneLabCostBoundedRecordsAndEvents(t *testing.T) {
+	c := newCluster(t, 5, 4, nil)
+	initialCount := len(c.nodes[0].records)
+	for generation := range uint32(200) {
+		c.register(0, 4, generation)
+		c.step()
+	}
+	// The other events carry tickets.
+	eventCount := len(c.nodes[0].graph.GetEvents())
+	if count := len(c.nodes[0].records) - initialCount - eventCount; count > maxRegistrationRecords || eventCount > 1+len(c.nodes) {
+		t.Errorf("200 registrations have caused %d records and %d events", count, eventCount)
+	}
+}
