@@ -1,5 +1,7 @@
 # Sessions: one signer per key and round
 
+This is the design of 0.3.0 and 0.4.0. The [certified handover](certified-handover.md) has replaced its registry and its abstention of two rounds.
+
 ## Problem
 
 Outside testing of 0.2.0 got honest labs banned for a day by ordinary recoveries:

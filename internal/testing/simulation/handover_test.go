@@ -149,7 +149,7 @@ func TestHandoversNeverSignTwice(t *testing.T) {
 }
 
 // checkChurn replaces a random tenth of the full and of the light nodes in each round, each at a random time and for 30 s.
-// A node that is back 5 s before the deadline must be accepted in the next round.
+// A node that is back 10 s before the deadline must be accepted in the next round.
 func checkChurn(t *testing.T, fullNodeCount, lightNodeCount, roundCount int) {
 	var text strings.Builder
 	fmt.Fprintf(&text, `
@@ -200,7 +200,7 @@ func TestTenthOfTheDisksIsReplacedInEveryRound(t *testing.T) {
 	}
 }
 
-// See journal/sessions.md. Two of four full nodes abstained at once when a lost disk cost two rounds.
+// See journal/certified-handover.md. Two of four full nodes abstained at once when a lost disk cost two rounds.
 func TestDisksOfFourFullNodesAreReplacedInConsecutiveRounds(t *testing.T) {
 	t.Parallel()
 	requireNoViolation(t, `
