@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import os
 import random
+import subprocess
 from collections import defaultdict
 from pathlib import Path
 from unittest import mock
@@ -17,6 +18,7 @@ from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from ranks import start_ranks
 from regression import INITIAL, Job, compute_loss
 from support import StartNetwork, run_labs
+from test_end_states import approve_change, wait_until_agreed
 from test_frameworks import RegressionModule
 from torch.distributed import fsdp
 from torch.distributed.tensor import parallel
@@ -219,6 +221,24 @@ def test_update_from_outdated_shard_is_not_published(start_network: StartNetwork
             train_lab(client, index)
 
     run_labs(nodes, train_until_removed)
+
+
+def test_added_lab_does_not_stop_loops_with_a_shard(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    nodes = start_network(INITIAL)
+    subprocess.run([binary, "keygen", "--name=added"], cwd=tmp_path, check=True)
+    approve_change(binary, nodes[:3], "roster", "propose", f"--add={tmp_path / 'lab.toml'}", "--set=round_period=5s")
+    wait_until_agreed(nodes)
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        jinhollow.get_shard(client).select_items([])
+        with (job := Job(index)).open_lab(client, steps_per_round=5) as lab:
+            job.run_steps(10)
+        assert lab.shard == (index, 5) and lab.published_round == 2
+
+    run_labs(nodes, train_lab)
+    assert "use RoundDataset" in caplog.text
 
 
 class RecordingModule(RegressionModule):

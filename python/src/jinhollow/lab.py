@@ -455,7 +455,9 @@ class Lab:
 
     def _check_selected_shard(self) -> None:
         self._selected_shard = selected = take_selected_shard() or self._selected_shard
-        if selected and selected != self.shard and self._state == _State.OPEN:
+        # Added labs do not stop the others, whose selections stay disjoint from each other.
+        is_valid = not selected or (selected.lab_index == self.shard.lab_index and selected <= self.shard)
+        if selected and not is_valid and self._state == _State.OPEN:
             raise ValueError(
                 f"select_items chose shard {selected.lab_index} of {selected.lab_count}, but the roster has changed and "
                 f"this lab has shard {self.shard.lab_index} of {self.shard.lab_count}, so another lab may train the "
