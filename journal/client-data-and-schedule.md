@@ -17,6 +17,22 @@ and a lost update skips its items for that epoch. Counting what each lab has con
 The round's number also advances when the model does not move. The node instead counts the outer steps from which a model descends. It derives them from
 the certified tables and rollbacks, so no signed format changes. The first request after a node's start reads every round once, and only a `Lab` with a scheduler makes it.
 
+## Activity
+
+With 50 labs voted in and four training, shares by the roster left 93% of a round's window unread. Dividing it among the active labs alone is wrong too: an inactive lab may publish in any round.
+The active labs now divide the window, and the others get the items behind it at the same scale. Those belong to the next round's window, so they may be trained twice, but never in one round.
+
+## A voted recipe
+
+| Option | Result |
+|---|---|
+| A callback that assigns new items to the data set | Not built. A DataLoader's workers have their own copy of it |
+| All data sets at the start, by name | Not built. The vote may come months later |
+| **A function of the recipe, which each worker calls** | Chosen. The recipe's bytes are in shared memory beside the round |
+
+A `Lab` that follows nothing raises at the change, because it would otherwise add pre-training to a fine-tuned model with full credit.
+The scheduler keeps the total of the steps and gets the count at the recipe's start, so a vote that only lowers the rate needs no new warm-up.
+
 ## What an independent test found
 
 - **Each new iterator started the share again,** so a loop with `limit_train_batches` repeated the same batches. Each worker's position is now in shared memory.

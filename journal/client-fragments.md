@@ -31,11 +31,21 @@ Only the loaded pieces reach the master weights. Copying all would round the oth
 Allocating each block's temporaries with `torch.empty` looked free. At 128M parameters it fragmented the heap to 7.28 bytes per parameter; a few reused buffers per thread gave 6.16 to 6.27.
 The first relay acknowledged every block, with three collective operations each. It now sends one command per block, and collects the errors before the last one.
 
+## Fewer passes, and a smaller probe
+
+A round read the whole model four times for checksums: before the snapshot, and before, after and again after the load. Only the third can differ from the previous one, unless the program's code has run in between,
+and those entry points now check for themselves. With a sum in place of `aminmax` as the first test for NaN (0.06 against 0.19 ns per value), 386M parameters in 8 fragments block for 0.36 s instead of 0.90 s.
+The earlier figure of 2.13 s was of a loaded host. What remains is one pass, and the fragment's own copies.
+
+The snapshot and a bfloat16 probe took exactly the 6 bytes that were allowed, so the fixed 30 MB exceeded them. The probe is now float8 with a scale per tensor and fragment: 5.87 bytes instead of 6.75 at 40M.
+An ascending lab's harm after each of four rounds was the same as with bfloat16 on seven of eight seeds; on the eighth the last was 154 instead of 180. The conversion costs about 1 ns per value of the fragment on a CPU.
+
 ## The schedule
 
 Each fragment counts its own steps, and `steps_per_round` applies to the smallest count. With one fragment that is the earlier rule, and its tests did not change.
 
 `close()` publishes one fragment. Publishing all would hold the GPUs for F periods, and would move the end of `while lab.round <= 100`. It costs the lab (F-1)/2 rounds of steps on average, once.
+That is a limit of the protocol, which takes one fragment per round. Leaving the other fragments with the node would need a node that outlives the job, and they would be published against later bases.
 
 ## Cost
 

@@ -22,6 +22,20 @@ Lab names are untrusted. The scripts create only text nodes, and the content sec
 
 There is no chart library and no build step: the scripts are served as they are written.
 
+## The whole run
+
+Losses stayed on each lab's node, and nothing counted tokens. Where the two numbers travel:
+
+| Option | Result |
+|---|---|
+| Beside the step count, in the pieces' trailers and the aggregate | Not built. Nodes prune aggregates, a round without a step has no records, and the offline ledger reads only round documents |
+| Gossip of its own | Not built. A new message to limit, a lab could tell members different numbers, and a node that joins would lack the past |
+| **In the signed header, and from there in the table** | Chosen. 16 bytes per lab in each, and none without a report. Two headers that differ only in it are an equivocation, as before |
+
+The loss is a float64, because a float32 that is printed in JSON and read through a double does not always return. Tokens are at most 2^40, so that no liar can overflow a sum.
+The chart shows the median, and a node sums the rounds in at most 0.5 s per poll, with at most 512 rounds of losses. An excluded update's report is lost, which suits a ledger.
+The section adds about 290 pixels, so the test of the page's height now allows 1,700.
+
 ## What the screenshots changed
 
 The model hash was cut off at 1,400 pixels, and at phone width the table columns shrank to two characters; tables now scroll

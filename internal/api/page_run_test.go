@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 // publishWithReport makes lab p report 1000 * (p+1) tokens, and the loss 10 + p - round.
@@ -27,7 +28,8 @@ func publishWithReport(w *nodetest.Network, lab *nodetest.Lab, round uint64) {
 	})
 }
 
-// recordRun returns the overviews, by the query parameter lab, of light node 5, which starts after round 3. Lab 4 misses that round.
+// recordRun returns the overviews, by the query parameter lab, of light node 5, which starts after round 3. Lab 4 leaves in that round,
+// which also adds the labs 6 and 7.
 func recordRun(t *testing.T) map[string]string {
 	overviews := map[string]string{}
 	options := nodetest.Options{Labs: 6, FullNodes: 4, Period: 10 * time.Second, Timeout: 10 * time.Minute}
@@ -36,6 +38,12 @@ func recordRun(t *testing.T) map[string]string {
 		w.StartAll()
 		w.Labs[5].Stop()
 		for round := uint64(1); round <= 3; round++ {
+			if round == 3 {
+				nodetest.Must(w.Labs[4].SendDeparture(w.Context))
+				added := []genesis.Member{{Name: "added", PublicKey: testnetwork.NewKey(6).Public()}, {Name: "other", PublicKey: testnetwork.NewKey(7).Public()}}
+				stateRecorder{Network: w}.proposeChange(w.Labs[:3], genesis.Amendment{Add: added})
+				time.Sleep(time.Second)
+			}
 			for _, lab := range w.Labs[:5-round/3] {
 				publishWithReport(w, lab, round)
 			}
@@ -69,14 +77,15 @@ func TestPageOfALightNodeShowsTheWholeRun(t *testing.T) {
 		}
 		waitForCells("#run th", "#|Lab|Activity|Accepted|Loss (unverified)|Tokens (unverified)|Reputation|Credit")
 		waitForCells("#run-rows [data-participant='1'] td", "1|lab-1|active|3 of 3|8.000|6.0 k|100%|6")
-		waitForCells("#run-rows [data-participant='4'] td", "4|lab-4|active|2 of 3|12.00 in round 2|10.0 k|100%|2")
+		waitForCells("#run-rows [data-participant='4'] td", "4|lab-4|inactive|2 of 3|12.00 in round 2|10.0 k|100%|2")
 		waitForCells("#run-rows [data-participant='5'] td", "5|lab-5|active|0 of 3|–|–|100%|0")
-		waitForCells("#run-title, #run-totals", "Whole run|6 active labs · tokens (unverified) 40.0 k · credit 17")
+		waitForCells("#run-rows [data-participant='6'] td", "6|added|joining|0 of 0|–|–|100%|0")
+		waitForCells("#run-title, #run-totals", "Whole run|5 active labs · tokens (unverified) 40.0 k · credit 17")
 		b.clickElement("#run-rows [data-participant='4']")
 		waitForCells("#run-chart .legend > span", "median in round 3: 9.000|#4 in round 2: 12.00")
 		b.waitUntil(`($("#run-order").focus(), true)`)
 		b.pressKeys("most t")
-		waitForCells("#run-rows td:first-child", "3|4|2|1|0|5")
+		waitForCells("#run-rows td:first-child", "3|4|2|1|0|5|6|7")
 		b.saveScreenshot("run")
 	})
 }
