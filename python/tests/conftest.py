@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 from localnet import Node, build_binary, run_localnet, run_scenario
+from ranks import start_fork_server
 from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, AdversarialRun, StartNetwork
 from torch import nn
 
@@ -24,7 +25,11 @@ def fragment_count() -> int:
 
 
 @pytest.fixture
-def start_network(binary: Path, tmp_path: Path, fragment_count: int) -> Iterator[StartNetwork]:
+def start_network(
+    request: pytest.FixtureRequest, binary: Path, tmp_path: Path, fragment_count: int
+) -> Iterator[StartNetwork]:
+    if hasattr(request.module, "start_ranks"):
+        start_fork_server()
     with ExitStack() as stack:
 
         def start_localnet(model: nn.Module | Path, **options: Any) -> list[Node]:

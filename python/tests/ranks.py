@@ -21,6 +21,12 @@ _CONTEXT.set_forkserver_preload(
 )
 
 
+def start_fork_server() -> None:
+    """Wait for the server's imports. On a loaded host they would outlast the first round of a network that is running."""
+    (process := _CONTEXT.Process()).start()
+    process.join()
+
+
 def _run_rank(environment: dict[str, str], directory: Path, function: Callable[..., Any], arguments: tuple) -> bytes:
     os.environ.update(environment)
     os.chdir(directory)

@@ -15,6 +15,7 @@ import pytest
 import torch
 import transformers
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
+from localnet import Node
 from ranks import start_ranks
 from regression import INITIAL, Job, compute_loss
 from support import StartNetwork, run_labs
@@ -223,21 +224,37 @@ def test_update_from_outdated_shard_is_not_published(start_network: StartNetwork
     run_labs(nodes, train_until_removed)
 
 
-def test_added_lab_does_not_stop_loops_with_a_shard(
-    start_network: StartNetwork, binary: Path, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
+@pytest.fixture
+def growing_network(start_network: StartNetwork, binary: Path, tmp_path: Path) -> list[Node]:
+    """Round 1 adds a fifth lab, which never starts."""
     nodes = start_network(INITIAL)
     subprocess.run([binary, "keygen", "--name=added"], cwd=tmp_path, check=True)
-    approve_change(binary, nodes[:3], "roster", "propose", f"--add={tmp_path / 'lab.toml'}", "--set=round_period=5s")
+    approve_change(binary, nodes[:3], "roster", "propose", f"--add={tmp_path / 'lab.toml'}", "--set=round_period=10s")
     wait_until_agreed(nodes)
+    return nodes
 
+
+def test_joining_lab_takes_no_items_from_the_active_ones(growing_network: list[Node]) -> None:
+    def train_lab(client: jinhollow.Client, index: int) -> list[int]:
+        dataset = RoundDataset(range(100), 20)
+        with (job := Job(index)).open_lab(client, steps_per_round=5, dataset=dataset):
+            job.run_steps(5)
+            return list(itertools.islice(dataset, 5))
+
+    items = [item for share in run_labs(growing_network, train_lab) for item in share]
+    assert items == list_share(2, Roster((1,), 0), 100, 20)
+
+
+def test_added_lab_does_not_stop_loops_with_a_shard(
+    growing_network: list[Node], caplog: pytest.LogCaptureFixture
+) -> None:
     def train_lab(client: jinhollow.Client, index: int) -> None:
         jinhollow.get_shard(client).select_items([])
         with (job := Job(index)).open_lab(client, steps_per_round=5) as lab:
             job.run_steps(10)
         assert lab.shard == (index, 5) and lab.published_round == 2
 
-    run_labs(nodes, train_lab)
+    run_labs(growing_network, train_lab)
     assert "use RoundDataset" in caplog.text
 
 
