@@ -39,8 +39,16 @@ Unequal scales and more labs dither that. `result_bits = 4` avoids it.
 
 ## What `genesis create` chooses
 
-It streams the model. On sparse files of zeros with the shapes of a mixture of experts, 30.5B parameters in 18,626 tensors took 171 MB of memory and 12 CPU-minutes, on a busy host.
-A profile at 1.1B has a third of that in SHA-256, which runs on all cores, and most of the rest in the serial conversion of the values.
+It streams the model, and converts and hashes it on all cores. `python/benchmarks/measure_founding.py` gives it sparse files of zeros. One run each, on 4 cores of which other work took over half:
+
+| Shapes | Parameters | Tensors | Seconds | CPU-seconds | MiB |
+|---|---|---|---|---|---|
+| Dense | 14.8B | 386 | 77 | 145 | 59 |
+| Mixture of experts | 30.5B | 18,674 | 155 | 300 | 112 |
+| Dense | 72.7B | 642 | 446 | 692 | 199 |
+
+The floor is 5.2 CPU-seconds per billion: SHA-256 of 8 bytes per parameter, since a leaf of zero momentum also depends on its index. With a serial conversion, 1.6B took 9.3 and 11.5 s beside 6.8 and 7.8 s now, on the same busy cores.
+`init` leaves the zero momentum as a hole, which halves the first checkpoint on the disk.
 
 The links fix the time of a cycle, however it is cut, unless the period is at its floor of 2 minutes. More fragments then only halve the outer steps of each. So the command takes the fewest that fit:
 at most 1.25B parameters each, which is about 12 GB of memory, and a period of at most 4 minutes. Below 134M parameters it lengthens the period instead.

@@ -13,8 +13,7 @@ model, and the path from the last upload to the model at every lab. All times ar
 | What a joiner loads | The checkpoint of one round, a multiple of 4F, fragment by fragment, and then the aggregates since | Each fragment at its newest version. That needs no replay, but each version is replaced a cycle later, and the joiner would need one state per fragment |
 | How it resumes | A load stores the fragments that have arrived, and reports the others | A job of its own for storing one fragment |
 
-In `operations/8b-join` a lab with 500 Mbit/s loses its disk, and later its power. It holds the checkpoint of 64 GB after 1,129 s, of which its link needs 1,024 s. It then replays 14 rounds in 240 s,
-because each writes and reads 8 GB. A replay can have up to 31 rounds more. Replaying fragment by fragment would save most of that disk traffic, and was not built.
+[Joining](joining-large-models.md) has the times, and later changes to the replay and to what a restart keeps.
 
 ## Floors
 
