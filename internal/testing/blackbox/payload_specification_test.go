@@ -138,8 +138,8 @@ func (id updateID) generatePieces(stripeCount int) []piece {
 func addValueProofs(pieces []piece) {
 	nodes := slices.Repeat([]hexBytes{zeroHash[:16]}, 1<<bits.Len(uint(len(pieces)-1)))
 	for stripe, p := range pieces {
-		records := []byte{0}
-		for index, b := range p.blocks {
+		records := binary.LittleEndian.AppendUint64([]byte{0}, p.computeFingerprintTerm(stripe, len(pieces)))[:7]
+		for index, b := range p.blocks[:min(len(p.blocks), 64)] {
 			records = append(records, encodeFields(binary.LittleEndian, uint32(index), uint8(b.code), b.encodePlanes())...)
 		}
 		nodes[stripe] = hashFields(records)[:16]
