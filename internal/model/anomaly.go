@@ -38,7 +38,7 @@ type Anomalies struct {
 type profile struct {
 	// steadiness is positive if they change less than the typical lab's.
 	steadiness float64
-	// foreignness is positive if they have under half of the typical agreement, and change hardly more.
+	// foreignness is positive if they agree with most labs under half as much as the typical lab does with its nearest one, and change hardly more.
 	foreignness float64
 }
 
@@ -77,7 +77,7 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 		}
 		unlikeness := min(max(c.measureInversion(lab), c.measureHiddenOpposition(lab), noise), maxUnlikeness)
 		a.putScore(lab, max(unlikeness, c.measureReplay(lab), c.measureCopy(index), c.measureReuse(lab)))
-		ratio, agreement := c.getChangeRatio(lab), lab.agreement/max(c.typical.agreement, 4*c.getNoise())
+		ratio, agreement := c.getChangeRatio(lab), lab.agreement/max(1-2*c.typical.peerDistance, 4*c.getNoise())
 		a.profiles[lab.participant] = profile{clamp(5*(1-ratio), 0, 1), clamp((0.5-agreement)/0.3, 0, 1) * clamp(5*(1.25-ratio), 0, 1)}
 	}
 	return a
@@ -117,16 +117,18 @@ func (c *comparison) measureNoise(lab *change) float64 {
 
 // measureReplay finds an update that nearly repeats an earlier one of any lab, where the typical update does not.
 func (c *comparison) measureReplay(lab *change) float64 {
-	const fullEvidence = 0.015
+	const fullEvidence, minSteadyDrift = 0.015, 1.2
 	limit := min(maxReplayDistance, c.typical.distance/4)
 	// On a model that hardly moves, an honest lab with a fixed batch order repeats its earlier epochs.
 	isUnresponsive := c.typical.response > c.getNoise() && lab.response < c.typical.response/2
+	// A slow lab whose language the model ignores changes as little, but drifts steadily. A replay stays near its source, or has just begun.
+	isDrifting := lab.drift >= minSteadyDrift && lab.drift <= driftCycles
 	anomaly := -1.0
 	for age, round := range c.history {
 		if age > 0 && !isUnresponsive {
 			limit = min(limit, maxIdenticalDistance)
 		}
-		for _, earlier := range round.labs {
+		for participant, earlier := range round.labs {
 			if earlier != nil {
 				distance := c.computeDistance(lab.current, earlier, limit)
 				if distance >= limit || float64(lab.current.countRetrainedBytes(earlier)) > maxRetrainedShare*c.bitCount/8 {
@@ -135,7 +137,9 @@ func (c *comparison) measureReplay(lab *change) float64 {
 				if distance < maxIdenticalDistance {
 					return maxAnomaly
 				}
-				anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))
+				if !isDrifting || participant != lab.participant {
+					anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))
+				}
 			}
 		}
 	}

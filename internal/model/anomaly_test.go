@@ -81,7 +81,13 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 
 		"another language": {getUpdate: func(p updateParts) []float32 { return p.trainOn(-0.5, 0.1, 1.6, 0.7) }, isPaid: true},
 		"steady adapter":   {getUpdate: func(p updateParts) []float32 { return p.trainOn(-1, 0.03, 1, 0.25) }, isPaid: true},
-		"small batches":    {getUpdate: func(p updateParts) []float32 { return p.trainOn(1, 0.6, 0.3, 3) }, isPaid: true},
+		"ignored language": {getUpdate: func(p updateParts) []float32 {
+			if p.round == 0 {
+				return p.combine(-0.5, 0, 1.6, 0)
+			}
+			return p.disguise(p.earlier[p.round-1], 1, []float32{0.3, 0.14}[min(p.round/3, 1)])
+		}, isPaid: true},
+		"small batches": {getUpdate: func(p updateParts) []float32 { return p.trainOn(1, 0.6, 0.3, 3) }, isPaid: true},
 		"fixed batch order on a model that hardly moves": {getUpdate: func(p updateParts) []float32 {
 			if p.round < 2 {
 				return p.combine(1, 0, 0.3, 1)

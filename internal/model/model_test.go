@@ -251,7 +251,7 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 // The expected hash is a constant, so the test also compares compilers: run it with GOARCH=386, and where
 // Go fuses multiplications and additions: with GOAMD64=v3 and -tags purego, or GOARCH=arm64 and -exec qemu-aarch64.
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
-	const expectedHash = "05f2181c52433b7d7fdea4b1bb160034c8f7376b0742b9a32d13b1b8d41313fa"
+	const expectedHash = "089f35d047b16fae9e11a9427759a68a855ae8257c86c471bf4a49d9ddeb5399"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},

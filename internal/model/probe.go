@@ -30,7 +30,7 @@ const scoreMemory = 0.7
 //   - By the trapezoid rule, an update's part of the decrease of the scorer's loss, curvature included, is its inner product
 //     with the mean of the gradients before and after the step. The effect disregards the steady cost: what the previous update
 //     would also have cost. Poison that follows the gradient or the model's steps has little of it.
-//     That applies only to a lab with the profile of other data, and up to the median effect.
+//     That applies only to a lab with the profile of other data, and up to the median effect or 0.
 //   - The response is the inner product of the two labs' changes from the previous update. Training on any data responds to a
 //     step of the model in a similar way, and a flipped update in the opposite way.
 type Scorer struct {
@@ -112,10 +112,13 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
 	copy(scores, s.anomalies.scores)
 	if len(measurements) > 0 {
-		s.putScores(scores, measurements, codec.Agreement, 0)
-		s.putScores(scores, measurements, codec.Response, scoreMemory)
-		s.exemptOtherData(measurements, scores)
-		s.putScores(scores, measurements, codec.Effect, scoreMemory)
+		for _, kind := range []codec.ScoreKind{codec.Agreement, codec.Response, codec.Effect} {
+			_, magnitude := s.findTypical(measurements, kind)
+			if kind == codec.Effect {
+				s.exemptOtherData(measurements, scores)
+			}
+			s.putScores(scores, measurements, kind, magnitude)
+		}
 	}
 	return scores, nil
 }
@@ -156,21 +159,20 @@ func (s *Scorer) exemptOtherData(measurements []measurement, scores []byte) {
 		if response := Score(scores[codec.ScoreKindCount*m.participant+int(codec.Response)]).toRatio(); response != nil {
 			allowance *= clamp(1-*response/minResponse, 0, 1)
 		}
-		measurements[index].values[codec.Effect] += clamp(median-m.values[codec.Effect], 0, allowance)
+		measurements[index].values[codec.Effect] += clamp(max(median, 0)-m.values[codec.Effect], 0, allowance)
 	}
 }
 
-// putScores writes one kind of score. Each keeps the share memory of that in the scorer's own update of the round.
-func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, memory float64) {
+// putScores writes one kind of score in units of magnitude. The earlier scores are those in the scorer's own update of the round.
+func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, magnitude float64) {
 	var earlierScores []byte
-	if s.current.OwnPieces != nil {
+	if s.current.OwnPieces != nil && kind != codec.Agreement {
 		earlierScores = s.current.layout.ReadTrailer(s.current.OwnPieces[0]).Scores
 	}
-	_, magnitude := s.findTypical(measurements, kind)
 	for index := 0; magnitude > 0 && index < len(measurements); index++ {
 		ratio, offset := measurements[index].values[kind]/magnitude, codec.ScoreKindCount*measurements[index].participant+int(kind)
 		if offset < len(earlierScores) && earlierScores[offset] != 0 {
-			ratio += memory * (*Score(earlierScores[offset]).toRatio() - ratio)
+			ratio += scoreMemory * (*Score(earlierScores[offset]).toRatio() - ratio)
 		}
 		scores[offset] = byte(encodeScore(ratio))
 	}

@@ -98,7 +98,7 @@ func (t scoreTable) sortPresent(roster Roster) (_ weighted.Values[int], totalWei
 func (t scoreTable) computeFactors(roster Roster) []int {
 	var target int
 	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
-		target = min(4*sorted.Select(totalWeight/2)/5, sorted.Select(totalWeight/3))
+		target = min(sorted.Select(totalWeight/2)-unitScore/4, sorted.Select(totalWeight/3))
 	}
 	factors := make([]int, len(t))
 	// A lab whose deficit reaches cutoff has the factor 0.

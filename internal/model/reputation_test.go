@@ -95,7 +95,7 @@ func TestStandingsFollowTheScores(t *testing.T) {
 		"only the anomaly shows an attack":  {100, 1, 99, ratios{1, 1, 1, 1}, true, false, false},
 		"only the response shows a flip":    {10, 3, 7, ratios{0, -1, -1}, true, false, false},
 		"a third has other data":            {10, 3, 7, otherData, false, true, true},
-		"a third has no effect":             {10, 3, 7, ratios{0, 0, 0}, false, false, true},
+		"a third is slightly harmful":       {10, 3, 7, ratios{-0.25, 0, 0}, false, false, true},
 		"one lab takes few steps":           {10, 1, 9, ratios{0.1, 0.1}, false, true, true},
 		"half of the labs score":            {10, 3, 5, flipped, false, false, false},
 		"a third alone cannot lower scores": {10, 3, 3, worst, false, true, true},

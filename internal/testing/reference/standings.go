@@ -90,7 +90,7 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 	var target int64
 	computeTolerance := func(median int64) int64 { return 102 - 70*min(max(median, 0), 256)/256 }
 	if sorted := repeatByWeight(effects, round.Weights); len(sorted) > 0 {
-		target = min(4*sorted[len(sorted)/2]/5, sorted[len(sorted)/3])
+		target = min(sorted[len(sorted)/2]-64, sorted[len(sorted)/3])
 	}
 	computeFactor := func(effect, cutoff int64) int64 { return 255 - 255*min(max(target-effect, 0), cutoff)/cutoff }
 	cutoff := int64(max(256, sort.Search(1<<24, func(index int) bool {
