@@ -60,9 +60,10 @@ func (d *downloads) initializeDownloads() {
 	count := len(d.entries)
 	*d = downloads{
 		roundState: d.roundState, holders: d.holders,
-		holderRequests: d.newRequestPool(d.timing.RequestQueueTime), labRequests: d.newRequestPool(d.timing.RequestQueueTime / 2),
-		backlog: priorityNone,
-		missing: make([]update.ChunkSet, count), failed: make([]update.ChunkSet, count),
+		holderRequests: d.newRequestPool(d.timing.RequestQueueTime, min(d.Layout.GetNodeCount(), 2*meshRadius)),
+		labRequests:    d.newRequestPool(d.timing.RequestQueueTime/2, d.labCount),
+		backlog:        priorityNone,
+		missing:        make([]update.ChunkSet, count), failed: make([]update.ChunkSet, count),
 	}
 	d.interest = d.holders.auditChunks | d.holders.primaryChunks
 }

@@ -74,13 +74,13 @@ func (r *roundState) getBatchCount() int {
 	return max(min(count, maxBatchBytes/r.Geometry.SegmentBytes), 1)
 }
 
-func (d *downloads) newRequestPool(queueTime time.Duration) *requestPool {
+// newRequestPool starts the windows of peerCount peers at half of the pool, because doubling small ones takes several round trips.
+func (d *downloads) newRequestPool(queueTime time.Duration, peerCount int) *requestPool {
 	windowBytes := d.getBatchCount() * d.Geometry.SegmentBytes
 	if d.Layout.GetStripeCount() == 1 {
 		windowBytes = max(windowBytes, update.MaxSegmentBytes/2)
 	}
-	// With few labs, doubling a small window would take most of the transfer.
-	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, d.linkMbit), 1))/(2*max(d.labCount, 1)), 2)
+	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, d.linkMbit), 1))/(2*max(peerCount, 1)), 2)
 	maxWindowBytes := max(2*windowBytes, maxPendingSegments/2*d.Geometry.SegmentBytes)
 	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[segmentKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: min(initialCount*windowBytes, maxWindowBytes), MaxWindowBytes: maxWindowBytes,
