@@ -46,7 +46,10 @@ func (a *auditBatches) countUnaudited(chunks update.ChunkSet, matches func(genes
 
 // delaysVerdicts reports whether the verdicts on other updates wait for participant's. If not, it gets its own later.
 func (a *auditBatches) delaysVerdicts(participant genesis.Participant) bool {
-	return a.deliveries.isAwaited(participant) && a.entries[participant].starvedFor < a.timing.ProgressTimeout()
+	e := &a.entries[participant]
+	// A late endorsement of its other pieces would count as progress, and restart its timeout.
+	wasSubmittedEarly := e.audited != 0 && a.holders.primaryChunks&^e.stored != 0
+	return a.deliveries.isAwaited(participant) && e.starvedFor < a.timing.ProgressTimeout() && !wasSubmittedEarly
 }
 
 // isFetchable reports whether the node has participant's key, and all chunks or an offer of one more.
