@@ -14,6 +14,8 @@ import (
 const (
 	// A node takes first copies of stripes that it does not hold: up to one payload, and one more per labsPerRelayedPayload labs.
 	labsPerRelayedPayload = 100
+	// busySourceCount holders supply a node of a large network. First windows for fewer would queue for seconds at a slow holder.
+	busySourceCount = 40
 	// A priority is backlogged if it fills the windows of peers with more than 1/backlogDivisor of the speed of all peers.
 	backlogDivisor = 3
 )
@@ -60,7 +62,7 @@ func (d *downloads) initializeDownloads() {
 	count := len(d.entries)
 	*d = downloads{
 		roundState: d.roundState, holders: d.holders,
-		holderRequests: d.newRequestPool(d.timing.RequestQueueTime, min(d.Layout.GetNodeCount(), 2*meshRadius)),
+		holderRequests: d.newRequestPool(d.timing.RequestQueueTime, min(d.labCount, busySourceCount)),
 		labRequests:    d.newRequestPool(d.timing.RequestQueueTime/2, d.labCount),
 		backlog:        priorityNone,
 		missing:        make([]update.ChunkSet, count), failed: make([]update.ChunkSet, count),

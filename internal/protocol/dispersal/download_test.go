@@ -116,6 +116,10 @@ func TestLightNodeSuppliesWhatHoldersOfferWhileTheLinkIsFarBelowItsCapacity(t *t
 		f.addHeaders(lightLab)
 		f.announce(peer, 0x8000, lightLab)
 		f.advance(100*millisecond, peer)
+		// Two other updates fill the holder's window.
+		f.addHeaders(lightLab+1, lightLab+2)
+		f.announce(peer, allChunks, lightLab+1, lightLab+2)
+		f.advance(100 * millisecond)
 		f.applyLinkRate(linkMbit)
 		f.announce(peer, allChunks, lightLab)
 		f.announce(lightLab, allChunks, lightLab)
