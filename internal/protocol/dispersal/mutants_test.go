@@ -23,7 +23,6 @@ var mutants = [][4]string{
 	{"no relay of unoffered pieces", "holders.go", "unendorsed&^reach&^e.stored", "0"},
 	{"no relay of first copies", "download.go", "d.holders.relayed[p.id] |= relayed", ""},
 	{"unbounded relay", "download.go", "d.relayedCount += relayed.Count()", ""},
-	{"pushed chunks are never announced", "round.go", "r.announcePushedChunks(now)", ""},
 	{"no backlog", "download.go", "backlogDivisor*busySpeed > totalSpeed", "busySpeed > 2*totalSpeed"},
 	{"any source is a backlog", "download.go", "backlogDivisor*busySpeed > totalSpeed", "busySpeed > 0*totalSpeed"},
 	{"one group", "rate.go", "position*groupCount/", "0*position*groupCount/"},

@@ -123,9 +123,7 @@ type Round struct {
 
 	keys map[update.ID]bool
 	// announcements holds the chunks stored since the last step.
-	announcements ChunkList
-	// pushed is in the order of announceAt.
-	pushed             []pushedChunk
+	announcements      ChunkList
 	nextStep, nextPoll machine.Deadline
 }
 
@@ -343,7 +341,6 @@ func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
 		r.holders.updateHolderTimeout(now)
 		r.markFlooders()
-		r.announcePushedChunks(now)
 		r.downloads.expireRequests(now)
 		r.downloads.measureLinkRate(now)
 		r.advisor.measureTransfer(now, r.holders.demand != nil)

@@ -74,7 +74,7 @@ func (r *roundState) getBatchCount() int {
 	return max(min(count, maxBatchBytes/r.Geometry.SegmentBytes), 1)
 }
 
-// newRequestPool starts the windows of peerCount peers at half of the pool, because doubling small ones takes several round trips.
+// newRequestPool starts the windows of peerCount peers at half of the pool together, because doubling small ones takes several round trips.
 func (d *downloads) newRequestPool(queueTime time.Duration, peerCount int) *requestPool {
 	windowBytes := d.getBatchCount() * d.Geometry.SegmentBytes
 	if d.Layout.GetStripeCount() == 1 {
@@ -147,7 +147,7 @@ func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, seg
 	r.downloads.meter.recordSegment(now)
 	isExpected := isStored && r.entries[key.participant].id == segment.ID
 	if isExpected {
-		r.storeSegment(now, p, key)
+		r.storeSegment(now, key)
 	}
 	if r.scheduleStep(now); p == nil {
 		return
@@ -165,7 +165,7 @@ func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, seg
 }
 
 // storeSegment records a verified segment, and announces its chunk once that is complete.
-func (r *Round) storeSegment(now time.Duration, sender *peer, key segmentKey) {
+func (r *Round) storeSegment(now time.Duration, key segmentKey) {
 	e, chunk := &r.entries[key.participant], r.Geometry.GetChunkIndex(key.index)
 	states, start := r.getSegmentStates(key.participant, chunk)
 	if e.stored.Contains(chunk) || states[key.index-start] == segmentStored {
@@ -180,9 +180,7 @@ func (r *Round) storeSegment(now time.Duration, sender *peer, key segmentKey) {
 	}
 	if e.pending.Contains(chunk) && !slices.Contains(states, segmentRequested) {
 		e.stored |= 1 << chunk
-		if !r.pushFirstCopy(now, sender, key.participant, chunk) {
-			r.announcements.Add(key.participant, 1<<chunk)
-		}
+		r.announcements.Add(key.participant, 1<<chunk)
 	}
 }
 
