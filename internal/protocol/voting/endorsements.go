@@ -131,6 +131,9 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 	// The holders that do not endorse are counted, because they are few. open holds the slots that have neither passed nor failed.
 	clear(c.misses)
 	open, endorserCount, bestSlack, incompleteCount := slots.Clone(), 0, -1, 0
+	for open[len(open)-1] == 0 {
+		open = open[:len(open)-1]
+	}
 	for rank := 0; bestSlack < maxSlack; rank++ {
 		if holder := &c.holders[order[rank]]; holder.endorsed.Contains(stripe) {
 			endorserCount++
@@ -182,7 +185,7 @@ func (c *EndorsementCounter) findMaxSlack(stripe int) (maxSlack int, areComplete
 			return maxSlack, true
 		}
 		// Greater depths need no fewer.
-		if endorserCount == c.endorserCounts[stripe] && rank >= c.layout.GetMinDepth() {
+		if c.endorserCounts[stripe]-threshold <= maxSlack && rank >= c.layout.GetMinDepth() {
 			break
 		}
 	}
