@@ -236,3 +236,8 @@ func (r *Round) GetStatus() Status {
 
 // GetRank returns this node's rank in an estimate layer, which is even and at least 2. Rank 0 is the best.
 func (r *Round) GetRank(layer int) int { return r.evaluator.GetRanks(layer)[r.self] }
+
+// IsExcluded reports whether the node ignores creator's verdicts for a fork in this round, or in one for which it is banned.
+func (r *Round) IsExcluded(creator genesis.Creator) bool {
+	return r.follower.ancestry.IsExcluded(creator)
+}

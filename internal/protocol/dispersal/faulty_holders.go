@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// findFaultyHolders returns the creators that lag whatever they have endorsed: flooders, and those that have cut early. No correct
+// findFaultyHolders returns the creators that lag whatever they have endorsed: flooders, forkers, and those that have cut early. No correct
 // node cuts while most updates are unresolved, unless its grace period is over, so an early cutter will not attest the decided table in time.
 // A creator that gossip has lost lags until it reports any progress, so its substitutes start with the first publish.
 func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
@@ -23,7 +23,7 @@ func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 			h.earlyCutters.Add(lattice.Slot(creator))
 		}
 		isAbsent := h.noted[creator] == 0 && h.Consensus.CountEndorsedPieces(genesis.Creator(creator)) == 0 && h.Consensus.IsLost(genesis.Creator(creator))
-		if h.earlyCutters.Has(lattice.Slot(creator)) || h.isFlooder(id) || isAbsent {
+		if h.earlyCutters.Has(lattice.Slot(creator)) || h.isFlooder(id) || isAbsent || h.Consensus.IsExcluded(genesis.Creator(creator)) {
 			faulty.Add(lattice.Slot(creator))
 		}
 	}

@@ -29,3 +29,12 @@ func TestHolderThatCutsWhileMostUpdatesAreUnresolvedIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestForkerIsReplacedAtOnce(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(f.listLightLabs(4)...)
+	f.dag.excludedCreators = []genesis.Creator{f.Layout.GetCreatorAt(13)}
+	if f.advance(time.Second); f.holders.activeChunks == primaryChunks {
+		t.Errorf("the node holds only its primary chunks %#x", f.holders.activeChunks)
+	}
+}

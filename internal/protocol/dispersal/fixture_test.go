@@ -38,11 +38,11 @@ type fakeConsensus struct {
 	unendorsed      lattice.Bits
 	pieceCounts     [fullNodeCount]int
 	// refusers refuse every update, and endorse none.
-	refusers                  []genesis.Creator
-	cutCreators, lostCreators []genesis.Creator
-	graceEnd                  machine.Deadline
-	approvalCount             int
-	lag, auditLatency         time.Duration
+	refusers                                    []genesis.Creator
+	cutCreators, lostCreators, excludedCreators []genesis.Creator
+	graceEnd                                    machine.Deadline
+	approvalCount                               int
+	lag, auditLatency                           time.Duration
 }
 
 func (c *fakeConsensus) GetTimely() lattice.Bits                { return c.timely }
@@ -56,6 +56,10 @@ func (c *fakeConsensus) HasDeclined(creator genesis.Creator, _ genesis.Participa
 func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator) int {
 	return c.pieceCounts[creator]
 }
+func (c *fakeConsensus) IsExcluded(creator genesis.Creator) bool {
+	return slices.Contains(c.excludedCreators, creator)
+}
+
 func (c *fakeConsensus) IsLost(creator genesis.Creator) bool {
 	return slices.Contains(c.lostCreators, creator)
 }

@@ -43,6 +43,7 @@ var mutants = [][4]string{
 	{"notes are trusted", "holders.go", "|| endorsesTooFew ||", "|| endorsesTooFew && false ||"},
 	{"a frozen holder does not lag", "holders.go", "|| hasStopped ||", "|| hasStopped && false ||"},
 	{"a flooder is a holder", "faulty_holders.go", " || h.isFlooder(id)", " || h.isFlooder(id) && false"},
+	{"a forker is a holder", "faulty_holders.go", " || h.Consensus.IsExcluded(genesis.Creator(creator))", ""},
 	{"an early cutter is a holder", "faulty_holders.go", "h.earlyCutters.Add(lattice.Slot(creator))", ""},
 	{"a withheld piece holds back the others", "plan.go", " && !d.maySubmitEarly(now, e)", ""},
 	{"overload causes substitution", "holders.go", "h.busyAt = now", ""},

@@ -40,6 +40,7 @@ type Consensus interface {
 	CountEndorsedPieces(creator genesis.Creator) int
 	HasCut(creator genesis.Creator) bool
 	IsLost(creator genesis.Creator) bool
+	IsExcluded(creator genesis.Creator) bool
 	GetLag() time.Duration
 	GetGraceEnd() (at time.Duration, isClosed bool)
 	GetClosingProof() []byte
