@@ -22,8 +22,8 @@ type Backlog struct {
 	uninspected []queuedEnvelope
 	// heights holds the sequence up to which entries continue each creator's chain, or 0.
 	heights []uint32
-	// continuingBytes holds, by source, the length of the entries that continue a chain.
-	continuingBytes map[genesis.Creator]int
+	// continuingBytes is the length of the entries that continue a chain.
+	continuingBytes int
 	// floodTips holds the newest entry of each queued chain that would make its creator flooding.
 	floodTips map[genesis.Creator]queuedEnvelope
 	postponed []postponedChain // by creator
@@ -41,7 +41,7 @@ type queuedEnvelope struct {
 func NewBacklog(graph *Graph) *Backlog {
 	return &Backlog{
 		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.heights)),
-		nextTurns: make([]int, len(graph.heights)), continuingBytes: map[genesis.Creator]int{},
+		nextTurns: make([]int, len(graph.heights)),
 		floodTips: map[genesis.Creator]queuedEnvelope{}, postponed: make([]postponedChain, len(graph.heights)),
 	}
 }
@@ -52,8 +52,14 @@ func (b *Backlog) Len() int { return b.length }
 // IsBehind reports whether the last Process has left envelopes.
 func (b *Backlog) IsBehind() bool { return b.buffer.isBehind }
 
-// GetContinuingBytes returns the length of source's queued envelopes that claim to be the next event of a chain.
-func (b *Backlog) GetContinuingBytes(source genesis.Creator) int { return b.continuingBytes[source] }
+// CountUnadmittedBytes returns the size of the pending events, and of the queued envelopes that claim to be the next event of a chain.
+func (b *Backlog) CountUnadmittedBytes() int {
+	byteCount := b.continuingBytes
+	for _, pendingBytes := range b.buffer.pendingBytes {
+		byteCount += pendingBytes
+	}
+	return byteCount
+}
 
 // GetReceivedHeight is Buffer.GetHeldHeight, plus the queued envelopes that continue the chain without a gap.
 func (b *Backlog) GetReceivedHeight(creator genesis.Creator) uint32 {
@@ -75,7 +81,7 @@ func (b *Backlog) Push(source genesis.Creator, envelope []byte) bool {
 	entry := queuedEnvelope{source, b.pushedCount, envelope, sequence == b.GetReceivedHeight(creator)+1 && !b.graph.IsForker(creator)}
 	if entry.continuesChain {
 		b.heights[creator] = sequence
-		b.continuingBytes[source] += len(envelope)
+		b.continuingBytes += len(envelope)
 		if sequence > b.buffer.commonHeight+floodEventCount && !b.buffer.isFlooding(creator) {
 			b.floodTips[creator] = entry
 		}
@@ -129,7 +135,7 @@ func (b *Backlog) Process(maxCount int, add func([]Batch)) {
 		if !entry.continuesChain {
 			continue
 		}
-		b.continuingBytes[entry.source] -= len(entry.envelope)
+		b.continuingBytes -= len(entry.envelope)
 		// The envelope was the chain's last queued one, or the Buffer has left a gap by not keeping it.
 		if sequence == b.heights[creator] || sequence > b.buffer.GetHeldHeight(creator) {
 			b.heights[creator] = 0

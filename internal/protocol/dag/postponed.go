@@ -46,7 +46,7 @@ func (b *Backlog) postponeEnvelope(entry queuedEnvelope) bool {
 	}
 	chain := &b.postponed[creator]
 	if len(chain.entries) > 0 && (sequence != chain.lastSequence+1 || chain.byteCount >= b.buffer.timing.PendingBytes) {
-		b.continuingBytes[entry.source] -= len(entry.envelope)
+		b.continuingBytes -= len(entry.envelope)
 		if b.heights[creator] = min(b.heights[creator], chain.lastSequence); sequence <= chain.lastSequence {
 			b.heights[creator] = 0
 		}

@@ -23,7 +23,7 @@ const (
 	RedundantBurstBytes     = 256 << 10
 	// excessCostFactor converts further redundant bytes into the cost of a machine.Charge, which allows 128 KiB/s.
 	excessCostFactor = 64
-	// MaxBacklogBytes bounds its unverified events that count as new, because they claim to continue a chain.
+	// MaxBacklogBytes bounds the debt that is not reported while the node holds as many bytes of unadmitted events.
 	MaxBacklogBytes = 32 << 20
 )
 
@@ -101,8 +101,12 @@ func (r *Round) refundConflict(received receivedNote) {
 // disconnection would also end the transfer of its payloads.
 func (r *Round) reportExcess(creator genesis.Creator) {
 	a := r.updateAccount(creator)
-	excess := -int(a.redundant.GetBalance(r.now, r.getRedundantLimit())) - min(r.backlog.GetContinuingBytes(creator), MaxBacklogBytes)
-	if excess > 0 {
+	debt := -int(a.redundant.GetBalance(r.now, r.getRedundantLimit()))
+	if debt <= 0 {
+		return
+	}
+	// A node that catches up requests further copies of events that it has yet to admit. Their admission will repay that debt.
+	if excess := debt - min(r.backlog.CountUnadmittedBytes(), MaxBacklogBytes); excess > 0 {
 		a.redundant.Refund(float64(excess))
 		r.output.Charges = append(r.output.Charges, machine.Charge{Peer: r.config.FullNodes[creator], Cost: excessCostFactor * excess})
 	}

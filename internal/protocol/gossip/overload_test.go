@@ -333,3 +333,15 @@ func TestOverloadDelaysNoHeaderByATickNearTheDeadline(t *testing.T) {
 		t.Error("node 1 lacks the header after one link delay")
 	}
 }
+
+// A node that returns after a partition requests chains from a second neighbour while it still verifies the first copies.
+func TestSecondCopiesOfUnadmittedEventsAreNoFlood(t *testing.T) {
+	for copyCount, isFlood := range map[int]bool{1: false, 3: true} {
+		f := newSlowNodeFixture(t)
+		f.deliver(1, f.listEnvelopes()...)
+		f.deliver(2, slices.Repeat(f.listEnvelopes(), copyCount)...)
+		if charges := f.node.Ready().Charges; (len(charges) > 0) != isFlood {
+			t.Errorf("%d copies from the second neighbour cause %d charges", copyCount, len(charges))
+		}
+	}
+}
