@@ -158,36 +158,57 @@ func (a Attestations) GetAttesters() lattice.CreatorSet {
 	return attesters
 }
 
-// ListFailedAttesters returns, by stripe, the creators that contradict its most frequent root, or any attested or own root.
-func (a Attestations) ListFailedAttesters() []lattice.CreatorSet {
-	r := a.round
-	failedAttesters, refuted := make([]lattice.CreatorSet, r.layout.GetStripeCount()), lattice.NewCreatorSet(r.layout.GetNodeCount())
+// FindFailedAttesters returns the creators that contradict an attested or own root, and few others without which no two attesters
+// conflict. Honest ones never conflict with each other, so nodes that know no root yet arrive at the same set (journal/measured-capacities.md).
+func (a Attestations) FindFailedAttesters() lattice.CreatorSet {
+	r, nodeCount := a.round, a.round.layout.GetNodeCount()
+	refuted, conflicts := lattice.NewCreatorSet(nodeCount), make([]lattice.CreatorSet, nodeCount)
 	for stripe, claims := range r.tally.stripes {
-		failedAttesters[stripe] = lattice.NewCreatorSet(r.layout.GetNodeCount())
 		if len(claims.byKey) < 2 {
 			continue
 		}
-		var best *claim
-		for _, creator := range r.layout.GetOrder(stripe) {
-			if c := claims.byCreator[creator]; c != nil && c.acceptedDigest == r.acceptedDigest {
-				if failedAttesters[stripe].Add(creator); best == nil || c.count > best.count {
-					best = c
-				}
-			}
-		}
-		known := &r.attested
+		known, attesters := &r.attested, lattice.NewCreatorSet(nodeCount)
 		if !known.indexes.Contains(stripe) {
 			known = &r.computed
 		}
-		if known.indexes.Contains(stripe) {
-			failedAttesters[stripe].RemoveAll(r.tally.findAttesters(stripe, r.acceptedDigest, known.values[stripe]))
-			refuted.AddAll(failedAttesters[stripe])
-		} else if best != nil {
-			failedAttesters[stripe].RemoveAll(best.creators)
+		for creator, c := range claims.byCreator {
+			if c.acceptedDigest == r.acceptedDigest {
+				attesters.Add(creator)
+			}
+		}
+		for creator := range attesters.All() {
+			c := claims.byCreator[creator]
+			if known.indexes.Contains(stripe) && !known.has(stripe, c.root) {
+				refuted.Add(creator)
+			}
+			others := attesters.Without(c.creators)
+			others.AddAll(conflicts[creator])
+			conflicts[creator] = others
 		}
 	}
-	for _, creators := range failedAttesters {
-		creators.AddAll(refuted)
+	return coverConflicts(conflicts, refuted)
+}
+
+// coverConflicts returns a minimal vertex cover that includes required. It takes the creators with the most conflicts first.
+func coverConflicts(conflicts []lattice.CreatorSet, required lattice.CreatorSet) lattice.CreatorSet {
+	cover, counts := required.Clone(), make([]int, len(conflicts))
+	for creator, others := range conflicts {
+		if others != nil && !cover.Has(genesis.Creator(creator)) {
+			counts[creator] = others.Without(cover).Count()
+		}
 	}
-	return failedAttesters
+	for slices.Max(counts) > 0 {
+		worst := genesis.Creator(slices.Index(counts, slices.Max(counts)))
+		cover.Add(worst)
+		for other := range conflicts[worst].All() {
+			counts[other]--
+		}
+		counts[worst] = 0
+	}
+	for creator := range cover.Without(required).All() {
+		if conflicts[creator].IsSubset(cover) {
+			cover.Remove(creator)
+		}
+	}
+	return cover
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -70,9 +71,26 @@ func TestOneWrongAttesterIsTheOnlyFailedOne(t *testing.T) {
 	for creator := 1; creator < layout.GetNodeCount(); creator++ {
 		r.tally.add(genesis.Creator(creator), encodeAttestation(layout.GetPrimaryStripes(genesis.Creator(creator)), signing.Hash{2}))
 	}
-	for stripe, failedAttesters := range (Attestations{r}).ListFailedAttesters() {
-		if creators := slices.Collect(failedAttesters.All()); !slices.Equal(creators, []genesis.Creator{0}) {
-			t.Errorf("the failed attesters of stripe %d are %v, expected creator 0", stripe, creators)
+	if creators := slices.Collect((Attestations{r}).FindFailedAttesters().All()); !slices.Equal(creators, []genesis.Creator{0}) {
+		t.Errorf("the failed attesters are %v, expected creator 0", creators)
+	}
+}
+
+// f adjacent creators attest one wrong root, and are the majority of most of their stripes. The node knows no root itself.
+func TestConflictsAloneIdentifyAdjacentFalseAttesters(t *testing.T) {
+	layout := availability.New(availability.Parameters{NodeCount: 45, StripeCount: 30, AcceptsAnyHolders: true})
+	for start := range 3 {
+		r, expected := &round{layout: layout, tally: newTally(layout)}, lattice.NewCreatorSet(45)
+		for offset := range 45 {
+			creator, root := layout.GetCreatorAt(start+offset), signing.Hash{1}
+			if offset < 14 {
+				expected.Add(creator)
+				root = signing.Hash{2}
+			}
+			r.tally.add(creator, encodeAttestation(layout.GetPrimaryStripes(creator), root))
+		}
+		if failed := (Attestations{r}).FindFailedAttesters(); !slices.Equal(failed, expected) {
+			t.Errorf("from position %d the failed attesters are %b, expected %b", start, failed, expected)
 		}
 	}
 }

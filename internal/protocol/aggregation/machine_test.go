@@ -111,7 +111,7 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) {
 		t.Fatalf("the next holder has demand %+v, expected stripe 0 and not the attested stripe 2", demand)
 	}
-	if failedAttesters := c.nodes[order[faultBound]].demand.Attestations.ListFailedAttesters()[0]; failedAttesters.Count() != faultBound || !failedAttesters.Has(order[0]) {
+	if failedAttesters := c.nodes[order[faultBound]].demand.Attestations.FindFailedAttesters(); failedAttesters.Count() != faultBound || !failedAttesters.Has(order[0]) {
 		t.Fatalf("the failed attesters of stripe 0 are %b, expected its first %d holders", failedAttesters, faultBound)
 	}
 	for creator, n := range c.nodes {

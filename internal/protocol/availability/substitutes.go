@@ -2,6 +2,7 @@ package availability
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -19,31 +20,46 @@ const (
 type holderPlan struct {
 	*Layout
 	hasFailed func(stripe int, creator genesis.Creator) bool
-	// active and prices are indexed by creator.
-	active []StripeSet
-	prices []int
+	// These are indexed by creator. The unloaded stripes are stored, or have failed.
+	held, unloaded, active []StripeSet
+	prices                 []int
+	// heldCounts holds the number of creators that keep each stripe.
+	heldCounts [MaxStripeCount]int
 	// No substitute ranks beyond depthLimit. One whose load would reach loadLimit costs overloadFactor times its price.
 	depthLimit, overloadFactor int
 	loadLimit                  float64
+	candidates                 []int // scratch space
 }
 
 // FindHolders returns the stripes of each creator that are needed without the failed ones, and the largest depth that the failures
 // alone take. Failures are never spread evenly, so stripes then move from the busiest substitutes to less busy creators, within twice
 // that depth and the ranks that need no higher threshold. A stripe for which too many have failed keeps its primary holders.
 func (l *Layout) FindHolders(hasFailed func(stripe int, creator genesis.Creator) bool) (active []StripeSet, maxDepth int) {
+	return l.AddHolders(l.primaryStripes, make([]StripeSet, l.GetNodeCount()), hasFailed)
+}
+
+// AddHolders is FindHolders for creators that keep the stripes in held. Those in stored are complete, and are no load.
+func (l *Layout) AddHolders(held, stored []StripeSet, hasFailed func(stripe int, creator genesis.Creator) bool) (active []StripeSet, maxDepth int) {
 	plan := holderPlan{
-		Layout: l, hasFailed: hasFailed, active: slices.Clone(l.primaryStripes), prices: slices.Repeat([]int{basePrice}, l.GetNodeCount()),
-		depthLimit: l.GetNodeCount(), loadLimit: math.Inf(1),
+		Layout: l, hasFailed: hasFailed, held: held, unloaded: slices.Clone(stored), active: slices.Clone(held),
+		prices: slices.Repeat([]int{basePrice}, l.GetNodeCount()), depthLimit: l.GetNodeCount(), loadLimit: math.Inf(1),
 	}
-	// No substitute needs to be less busy than the busiest primary holder.
+	// No substitute needs to be less busy than the busiest of the other holders.
 	minLoad := 0.0
-	for stripe, order := range l.orders {
-		maxDepth = max(maxDepth, l.GetReplicationFactor(), plan.assignSubstitutes(stripe))
-		for _, creator := range order[:l.GetReplicationFactor()] {
-			if !hasFailed(stripe, creator) {
-				minLoad = max(minLoad, l.GetLoad(creator, l.primaryStripes[creator]))
+	for creator := range genesis.Creator(len(held)) {
+		for stripe := range held[creator].All() {
+			if hasFailed(stripe, creator) {
+				plan.unloaded[creator] = plan.unloaded[creator].With(stripe)
+			} else {
+				plan.heldCounts[stripe]++
 			}
 		}
+		if held[creator]&^plan.unloaded[creator] != 0 {
+			minLoad = max(minLoad, plan.getLoad(creator, held[creator]))
+		}
+	}
+	for stripe := range l.orders {
+		maxDepth = max(maxDepth, l.GetReplicationFactor(), plan.assignSubstitutes(stripe))
 	}
 	plan.depthLimit = max(maxDepth, min(2*maxDepth, l.maxSubstituteDepth))
 	for {
@@ -51,7 +67,7 @@ func (l *Layout) FindHolders(hasFailed func(stripe int, creator genesis.Creator)
 		active, plan.loadLimit = slices.Clone(plan.active), minLoad
 		for creator := range genesis.Creator(len(active)) {
 			if plan.getMovable(creator) != 0 {
-				plan.loadLimit = max(plan.loadLimit, l.GetLoad(creator, active[creator]))
+				plan.loadLimit = max(plan.loadLimit, plan.getLoad(creator, active[creator]))
 			}
 		}
 		if plan.loadLimit == minLoad || !plan.hasCapacity() || !plan.removeOverload() {
@@ -68,7 +84,7 @@ func (l *Layout) LimitSubstitutes() *Layout {
 }
 
 func (p *holderPlan) getMovable(creator genesis.Creator) StripeSet {
-	return p.active[creator] &^ p.primaryStripes[creator] &^ p.auditStripes[creator]
+	return p.active[creator] &^ p.held[creator] &^ p.auditStripes[creator]
 }
 
 // hasCapacity estimates whether the creators can hold all active stripes below loadLimit. That saves most failing searches.
@@ -76,8 +92,8 @@ func (p *holderPlan) hasCapacity() bool {
 	const roundingError = 1e-9
 	spareCount := 0.0
 	for _, creator := range p.orders[0][:p.GetNodeCount()-p.exemptCount] {
-		if !p.hasFailed(0, creator) {
-			spareCount += math.Floor((p.loadLimit-p.GetLoad(creator, p.active[creator]))*p.capacities[creator] - roundingError)
+		if p.mayHold(creator) {
+			spareCount += math.Floor((p.loadLimit-p.getLoad(creator, p.active[creator]))*p.capacities[creator] - roundingError)
 		}
 	}
 	return spareCount >= 0
@@ -88,7 +104,7 @@ func (p *holderPlan) removeOverload() bool {
 	for pass, assignmentCount := 0, 0; assignmentCount < maxAssignmentsPerStripe*p.GetStripeCount(); pass++ {
 		var contested StripeSet
 		for _, creator := range p.ring {
-			if movable := p.getMovable(creator); movable != 0 && p.GetLoad(creator, p.active[creator]) >= p.loadLimit {
+			if movable := p.getMovable(creator); movable != 0 && p.getLoad(creator, p.active[creator]) >= p.loadLimit {
 				contested |= movable
 				p.prices[creator]++
 			}
@@ -99,7 +115,7 @@ func (p *holderPlan) removeOverload() bool {
 		p.overloadFactor, assignmentCount = 2+pass/2, assignmentCount+contested.Count()
 		for stripe := range contested.All() {
 			for _, creator := range p.orders[stripe][p.GetReplicationFactor():p.depthLimit] {
-				p.active[creator] &^= 1 << stripe
+				p.active[creator] &^= 1 << stripe &^ p.held[creator]
 			}
 			p.assignSubstitutes(stripe)
 		}
@@ -107,53 +123,63 @@ func (p *holderPlan) removeOverload() bool {
 	return false
 }
 
-// assignSubstitutes gives stripe to the cheapest creators that are enough together with its primary holders.
+// assignSubstitutes gives stripe to the cheapest creators that are enough together with those that hold it.
 // Ties go to the lower rank. It returns their depth, or 0 if none are enough within depthLimit.
 func (p *holderPlan) assignSubstitutes(stripe int) (bestDepth int) {
-	type candidate struct {
-		creator genesis.Creator
-		cost    int
-	}
-	var candidates, best []candidate
-	primaryCount, bestCost := 0, math.MaxInt
-	for rank, creator := range p.orders[stripe][:p.depthLimit] {
+	// A candidate is cost*MaxMembers + rank. They stay sorted, and selectedCost is that of the first selectedCount.
+	order, candidates := p.orders[stripe], p.candidates[:0]
+	heldCount, selectedCount, selectedCost, bestCount, bestCost := 0, 0, 0, 0, math.MaxInt
+	for rank, creator := range order[:p.depthLimit] {
 		switch {
 		case p.hasFailed(stripe, creator):
 			continue
-		case rank < p.GetReplicationFactor():
-			primaryCount++
+		case p.held[creator].Contains(stripe):
+			heldCount++
 		default:
-			added := candidate{creator, p.prices[creator]}
-			if p.GetLoad(creator, p.active[creator].With(stripe)) >= p.loadLimit {
-				added.cost *= p.overloadFactor
+			cost := p.prices[creator]
+			if p.getLoad(creator, p.active[creator].With(stripe)) >= p.loadLimit {
+				cost *= p.overloadFactor
 			}
-			index, _ := slices.BinarySearchFunc(candidates, added.cost+1, func(other candidate, cost int) int { return other.cost - cost })
-			candidates = slices.Insert(candidates, index, added)
+			index, _ := slices.BinarySearch(candidates, cost*genesis.MaxMembers+rank)
+			if candidates = slices.Insert(candidates, index, cost*genesis.MaxMembers+rank); index < selectedCount {
+				selectedCost += cost - candidates[selectedCount]/genesis.MaxMembers
+			}
 		}
-		if count := max(p.thresholds[rank+1]-primaryCount, 0); count <= len(candidates) {
+		if count := max(p.thresholds[rank+1]-heldCount, 0); count <= len(candidates) {
 			// The threshold never falls with the depth.
-			if count*basePrice >= bestCost {
+			if (p.thresholds[rank+1]-p.heldCounts[stripe])*basePrice >= bestCost {
 				break
 			}
-			cost := 0
-			for _, selected := range candidates[:count] {
-				cost += selected.cost
+			for ; selectedCount < count; selectedCount++ {
+				selectedCost += candidates[selectedCount] / genesis.MaxMembers
 			}
-			if cost < bestCost {
-				best, bestCost, bestDepth = append(best[:0], candidates[:count]...), cost, rank+1
+			for ; selectedCount > count; selectedCount-- {
+				selectedCost -= candidates[selectedCount-1] / genesis.MaxMembers
+			}
+			if selectedCost < bestCost {
+				bestCount, bestCost, bestDepth = count, selectedCost, rank+1
 			}
 		}
 	}
-	for _, selected := range best {
-		p.active[selected.creator] |= 1 << stripe
+	for _, candidate := range candidates {
+		if rank := candidate % genesis.MaxMembers; rank < bestDepth && bestCount > 0 {
+			p.active[order[rank]] |= 1 << stripe
+			bestCount--
+		}
 	}
+	p.candidates = candidates
 	return bestDepth
 }
 
-// GetLoad returns creator's stripes per Mbit/s if it holds stripes. On a drawn ring a busy creator defers its audit stripe.
-func (l *Layout) GetLoad(creator genesis.Creator, stripes StripeSet) float64 {
-	if !l.isDrawn {
-		stripes |= l.auditStripes[creator]
+// getLoad returns creator's stripes per Mbit/s if it holds stripes. On a drawn ring a busy creator defers its audit stripe.
+func (p *holderPlan) getLoad(creator genesis.Creator, stripes StripeSet) float64 {
+	if !p.isDrawn {
+		stripes |= p.auditStripes[creator]
 	}
-	return float64(stripes.Count()) / l.capacities[creator]
+	return float64((stripes &^ p.unloaded[creator]).Count()) / p.capacities[creator]
+}
+
+// mayHold guesses from one stripe that it does not hold whether creator can be a substitute.
+func (p *holderPlan) mayHold(creator genesis.Creator) bool {
+	return !p.hasFailed(min(bits.TrailingZeros64(^uint64(p.held[creator])), p.GetStripeCount()-1), creator)
 }

@@ -91,3 +91,12 @@ func TestEachDrawnOrderHasEveryCreatorOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAddHoldersAddsNoneToASufficientPlan(t *testing.T) {
+	layout := New(Parameters{NodeCount: 45, StripeCount: 30, AcceptsAnyHolders: true})
+	hasFailed := func(_ int, creator genesis.Creator) bool { return creator < 13 }
+	first, _ := layout.FindHolders(hasFailed)
+	if second, _ := layout.AddHolders(first, first, hasFailed); !slices.Equal(first, second) {
+		t.Errorf("the stripes are %x, expected %x", second, first)
+	}
+}

@@ -188,8 +188,8 @@ func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 	c.runUntil(testPeriod + time.Second)
 	for count := 0; c.nodes[0].GetPhase() == PhaseGrace; count++ {
 		c.nodes[0].Endorse(c.Now(), c.newHeader(count%labCount, ""), 1<<(count/labCount))
-		if c.step(); c.nodes[1].CountEndorsedPieces(0) < count-int(time.Second/testStep) {
-			t.Fatalf("at %v node 1 has %d of %d endorsements", c.Now(), c.nodes[1].CountEndorsedPieces(0), count)
+		if c.step(); c.nodes[1].CountEndorsedPieces(0, c.nodes[1].layout.GetStripes()) < count-int(time.Second/testStep) {
+			t.Fatalf("at %v node 1 has %d of %d endorsements", c.Now(), c.nodes[1].CountEndorsedPieces(0, c.nodes[1].layout.GetStripes()), count)
 		}
 	}
 	if c.Now() < c.getGraceEnd() {

@@ -65,7 +65,7 @@ func (a *auditBatches) flushVerdictsIfComplete() {
 	if !a.hasUnflushedAudits {
 		return
 	}
-	if count, isDelayed := a.countUnaudited(a.holders.activeChunks, a.delaysVerdicts); !isDelayed && a.isMinority(count) {
+	if count, isDelayed := a.countUnaudited(a.holders.activeChunks&^a.holders.deferredChunks, a.delaysVerdicts); !isDelayed && a.isMinority(count) {
 		a.holders.hasActivePieces, a.hasUnflushedAudits, a.ready.FlushVerdicts = true, false, true
 	}
 }

@@ -18,8 +18,8 @@ const unattestedTimeoutFactor = 4
 type Attestations interface {
 	// GetAttesters returns the creators that have attested any stripe.
 	GetAttesters() lattice.CreatorSet
-	// ListFailedAttesters returns, by stripe, the creators that cannot be expected to attest its right root. A set may be nil.
-	ListFailedAttesters() []lattice.CreatorSet
+	// FindFailedAttesters returns the creators that cannot be expected to attest the right roots.
+	FindFailedAttesters() lattice.CreatorSet
 }
 
 // demand is what the aggregation needs. As before the cut, a node is needed for the stripes in which it ranks within the depth
@@ -33,7 +33,9 @@ type demand struct {
 	attesterAt    time.Duration
 	// failed holds the stripes for which each creator has failed, and depth is the largest that is needed without them.
 	failed []availability.StripeSet
-	depth  int
+	// held is the plan at the cut.
+	held  []availability.StripeSet
+	depth int
 	// substituteLoad is the most stripes per Mbit/s that any creator has had to add.
 	substituteLoad float64
 	// resumeAt is when the node fetches pieces again, if it lacked those of over a quarter of the labs at its cut. Until then the
@@ -47,7 +49,7 @@ type demand struct {
 // See journal/fetch-rule.md.
 func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations Attestations) {
 	if r.holders.demand == nil {
-		r.holders.demand = &demand{attesterAt: now}
+		r.holders.demand = &demand{attesterAt: now, held: r.holders.activeByCreator}
 		if r.holders.countIncompleteUpdates(table) > r.labCount/4 {
 			r.holders.demand.resumeAt = now + r.timing.HolderTimeout()
 		}
@@ -74,7 +76,7 @@ func (h *holders) readAttestations(now time.Duration) {
 	if d.unattested == 0 {
 		return
 	}
-	attesters, failedAttesters := d.attestations.GetAttesters(), d.attestations.ListFailedAttesters()
+	attesters, failedAttesters := d.attestations.GetAttesters(), d.attestations.FindFailedAttesters()
 	attesterCount, holderCount := 0, 0
 	for creator := range genesis.Creator(len(h.isLagging)) {
 		if h.Layout.IsPrimaryHolder(creator) {
@@ -91,38 +93,35 @@ func (h *holders) readAttestations(now time.Duration) {
 		dueAt = d.attesterAt + unattestedTimeoutFactor*timeout
 	}
 	failed := make([]availability.StripeSet, len(h.isLagging))
-	for stripe, creators := range failedAttesters {
-		for creator := range creators.All() {
-			failed[creator] = failed[creator].With(stripe)
-		}
-	}
-	for creator, isLagging := range h.isLagging {
-		if !attesters.Has(genesis.Creator(creator)) && (now >= dueAt || isLagging) {
+	for creator, replaced := range h.replaced {
+		if hasAttested := attesters.Has(genesis.Creator(creator)); !hasAttested && now >= dueAt || failedAttesters.Has(genesis.Creator(creator)) {
 			failed[creator] = h.Layout.GetStripes()
+		} else if !hasAttested || !h.isLagging[creator] {
+			failed[creator] = replaced
 		}
 	}
 	if failed[h.creator] = 0; !slices.Equal(failed, d.failed) {
 		d.failed = failed
-		h.activeByCreator, d.depth = h.Layout.FindHolders(func(stripe int, creator genesis.Creator) bool { return failed[creator].Contains(stripe) })
+		h.activeByCreator, d.depth = h.measured.AddHolders(d.held, d.held, func(stripe int, creator genesis.Creator) bool { return failed[creator].Contains(stripe) })
 	}
 	active, depth := slices.Clone(h.activeByCreator), d.depth
-	d.needed = h.activeChunks | h.getChunks(active[h.creator])
+	d.needed = h.activeChunks&^h.deferredChunks | h.getChunks(active[h.creator]&^d.held[h.creator])
 	h.linkToHolders(active[h.creator] & h.getWholeStripes(d.unattested))
 	for creator := range genesis.Creator(len(active)) {
-		active[creator] &^= h.Layout.GetPrimaryStripes(creator)
+		active[creator] &^= d.held[creator]
 	}
 	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes' estimated transfer time
 	// has passed.
-	d.substituteLoad = max(d.substituteLoad, h.Layout.ComputeLoad(active))
+	d.substituteLoad = max(d.substituteLoad, h.measured.ComputeLoad(active))
 	if lateness := now - dueAt - h.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
 		d.needed |= h.getReach(depth, lateness)
 	}
 }
 
-// countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a primary piece.
+// countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a primary piece that it keeps.
 func (h *holders) countIncompleteUpdates(table certificate.Table) (count int) {
 	for _, participant := range table.Accepted() {
-		if h.primaryChunks&^h.entries[participant].stored != 0 {
+		if h.getKeptChunks()&^h.entries[participant].stored != 0 {
 			count++
 		}
 	}

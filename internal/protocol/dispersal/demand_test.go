@@ -12,15 +12,15 @@ import (
 
 type fakeAttestations struct {
 	attesters       lattice.CreatorSet
-	failedAttesters []lattice.CreatorSet
+	failedAttesters lattice.CreatorSet
 }
 
 func newFakeAttestations() fakeAttestations {
-	return fakeAttestations{attesters: lattice.NewCreatorSet(fullNodeCount), failedAttesters: make([]lattice.CreatorSet, stripeCount)}
+	return fakeAttestations{attesters: lattice.NewCreatorSet(fullNodeCount), failedAttesters: lattice.NewCreatorSet(fullNodeCount)}
 }
 
-func (a fakeAttestations) GetAttesters() lattice.CreatorSet          { return a.attesters }
-func (a fakeAttestations) ListFailedAttesters() []lattice.CreatorSet { return a.failedAttesters }
+func (a fakeAttestations) GetAttesters() lattice.CreatorSet        { return a.attesters }
+func (a fakeAttestations) FindFailedAttesters() lattice.CreatorSet { return a.failedAttesters }
 
 func drawRing(file *genesis.File) {
 	file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 1, 0
@@ -59,21 +59,20 @@ func TestOnlyTheNeededSubstitutesReplaceOverdueAttesters(t *testing.T) {
 func TestFailedAttestersAreReplacedAtOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	attestations, failedAttesters := newFakeAttestations(), lattice.NewCreatorSet(fullNodeCount)
-	failedAttesters.Add(f.Layout.GetCreatorAt(9))
-	attestations.failedAttesters[9], attestations.failedAttesters[8] = failedAttesters, failedAttesters
+	attestations := newFakeAttestations()
+	attestations.failedAttesters.Add(f.Layout.GetCreatorAt(9))
 	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), 0x03ff, attestations)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(time.Second, peer)
 	f.requireStored(lightLab, 1<<9)
 }
 
-func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testing.T) {
+func TestSubstituteOfMostUpdatesCompletesTheStripeAtItsCut(t *testing.T) {
 	f := newFixture(t, true, 1000, drawRing)
 	if !f.Layout.IsDrawn() {
 		t.Fatal("the ring is not drawn")
 	}
-	labs := f.listLightLabs(labCount/8 + 2)
+	labs := f.listLightLabs(labCount/2 + 2)
 	f.closeRound(labs...)
 	f.holders.auditChunks = f.holders.primaryChunks
 	f.storeChunks(1<<1, labs[1:]...)
@@ -151,7 +150,7 @@ func TestLostHolderLagsUntilItReportsProgress(t *testing.T) {
 	if f.advance(3 * time.Second); !f.holders.activeChunks.Contains(9) {
 		t.Fatalf("the node holds %#x, expected also the stripe of the lost holder", f.holders.activeChunks)
 	}
-	f.AddProgressNote(f.now, f.Config.FullNodes[lost], []byte{0, 1})
+	f.AddProgressNote(f.now, f.Config.FullNodes[lost], []byte{0, 1, 0, 0})
 	if f.advance(time.Second); f.holders.activeChunks != primaryChunks {
 		t.Errorf("the node holds %#x after the holder's note, expected %#x", f.holders.activeChunks, primaryChunks)
 	}

@@ -270,7 +270,7 @@ func TestStripesOfALaggingHolderAreActiveUntilItCatchesUp(t *testing.T) {
 				// A censor's notes claim full progress.
 				f.dag.pieceCounts[peer], progress = progress*primaryChunks.Count(), labCount
 			}
-			f.AddProgressNote(f.now, peer, binary.BigEndian.AppendUint16(nil, uint16(progress)))
+			f.AddProgressNote(f.now, peer, append(binary.BigEndian.AppendUint16(nil, uint16(progress)), 0, 0))
 		}
 		labs := f.listLightLabs(30)
 		if f.addHeaders(labs...); isClosed {
@@ -314,7 +314,8 @@ func TestNodeThatIsFarBehindAtItsCutLeavesItsLinkToTheResults(t *testing.T) {
 func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	f, silent := newHolder(t)
 	labs := f.listLightLabs(30)
-	f.dag.pieceCounts[silent] = 0
+	// The node itself would otherwise count as too slow for a further stripe.
+	f.dag.pieceCounts[silent], f.holders.speedMeter.planIndex = 0, planCount
 	f.addHeaders(labs...)
 	f.storeChunks(0xe000, labs...)
 	if f.advance(2 * time.Second); f.holders.activeChunks != primaryChunks|1<<9 {

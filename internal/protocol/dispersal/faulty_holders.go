@@ -22,7 +22,7 @@ func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 		if isEarly && h.Consensus.HasCut(genesis.Creator(creator)) {
 			h.earlyCutters.Add(lattice.Slot(creator))
 		}
-		isAbsent := h.noted[creator] == 0 && h.Consensus.CountEndorsedPieces(genesis.Creator(creator)) == 0 && h.Consensus.IsLost(genesis.Creator(creator))
+		isAbsent := h.noted[creator] == 0 && h.Consensus.CountEndorsedPieces(genesis.Creator(creator), h.Layout.GetStripes()) == 0 && h.Consensus.IsLost(genesis.Creator(creator))
 		if h.earlyCutters.Has(lattice.Slot(creator)) || h.isFlooder(id) || isAbsent || h.Consensus.IsExcluded(genesis.Creator(creator)) {
 			faulty.Add(lattice.Slot(creator))
 		}

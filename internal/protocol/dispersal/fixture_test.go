@@ -53,7 +53,7 @@ func (c *fakeConsensus) CountRefusals(genesis.Participant) int  { return len(c.r
 func (c *fakeConsensus) HasDeclined(creator genesis.Creator, _ genesis.Participant, _ int) bool {
 	return slices.Contains(c.refusers, creator)
 }
-func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator) int {
+func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator, _ availability.StripeSet) int {
 	return c.pieceCounts[creator]
 }
 func (c *fakeConsensus) IsExcluded(creator genesis.Creator) bool {

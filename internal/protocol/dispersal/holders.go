@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -26,34 +27,34 @@ const (
 // without the lagging creators. A creator's progress is its number of pieces divided by its number of primary stripes. It
 // lags once that is below two thirds of what both this node and the median holder had one HolderTimeout earlier, or once it
 // has not risen while the median has by a step, until it has caught up.
-// So nobody lags while all are slow, or while this node is slow to read their reports.
+// Both are scaled by the noted speeds. So nobody lags while all are slow, or while this node is slow to read their reports.
 //
 // The lag only selects the active stripes. readEndorsements replaces, piece by piece, a holder that fails without lagging.
 type holders struct {
 	*roundState
+	holderPlan
 
-	primaryChunks, activeChunks update.ChunkSet
+	primaryChunks update.ChunkSet
 	// spareChunks are those for which the node is needed if f creators fail. It is empty if they can be fetched within the grace period.
 	spareChunks update.ChunkSet
 	// holderTimeout is the HolderTimeout, and longer in an early round and while the CPU is saturated. Substitutes would then add to the delay that they react to.
 	holderTimeout time.Duration
 	// isTransferLong says that progress notes can spread before the transfer ends.
 	isTransferLong bool
-	// activeByCreator holds the stripes for which each creator is needed.
-	activeByCreator []availability.StripeSet
 	// chunksByRank holds the chunks of each stripe, in the order of the node's rank.
 	chunksByRank []update.ChunkSet
 	// hasActivePieces says that the active pieces of all awaited updates have been audited at some time.
 	hasActivePieces bool
 	// isAuditBlocked says that the node lacks pieces only of a few awaited updates, of which it can fetch nothing.
 	isAuditBlocked bool
-	// activeDepth is the largest depth that any stripe needs without the lagging creators.
-	activeDepth int
-	// noted, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
+	// noted, speeds, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
 	noted          []int
+	speeds         [][planCount]speed
 	endorsedCounts []endorsedCount
 	isLagging      []bool
 	earlyCutters   lattice.Bits
+	hasNewSpeeds   bool
+	speedMeter     speedMeter
 	// samples holds the recent progress. The first one is the reference.
 	samples []progressSample
 	// busyAt is when the network was last busy.
@@ -86,6 +87,7 @@ func (h *holders) initializeHolders() {
 		primaryChunks: h.getChunks(h.Layout.GetPrimaryStripes(h.creator)), samples: make([]progressSample, 1),
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 		endorsedCounts: make([]endorsedCount, nodeCount), holderTimeout: h.timing.HolderTimeout(),
+		speeds: make([][planCount]speed, nodeCount),
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
 	if h.needsSparePieces() {
@@ -148,9 +150,10 @@ func (r *roundState) isCPUSaturated() bool { return r.timing.ProcessingDelay > 0
 // getNoteStep returns the progress between two notes.
 func (h *holders) getNoteStep() int { return (h.labCount-1)/progressNoteCount + 1 }
 
-// countEndorsed returns the progress that creator's endorsements show.
+// countEndorsed returns the progress that creator's endorsements show. Those of stripes outside the plan replace none of its own.
 func (h *holders) countEndorsed(creator genesis.Creator) int {
-	return h.Consensus.CountEndorsedPieces(creator) / h.Layout.GetPrimaryStripes(creator).Count()
+	primary := h.Layout.GetPrimaryStripes(creator)
+	return h.Consensus.CountEndorsedPieces(creator, primary|h.activeByCreator[creator]) / primary.Count()
 }
 
 // findMedian returns the median of getProgress over the primary holders.
@@ -172,7 +175,7 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 		e := &h.entries[index]
 		primaryCount += (e.stored & h.primaryChunks).Count()
 		activeCount += (e.stored & h.activeChunks).Count()
-		if e.state == stateRevealed && h.primaryChunks&^e.audited == 0 && timely.Has(lattice.Slot(index)) {
+		if e.state == stateRevealed && h.getKeptChunks()&^e.audited == 0 && timely.Has(lattice.Slot(index)) {
 			sample.auditedCount++
 		}
 	}
@@ -180,9 +183,10 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 	sample.storedCount = primaryCount / h.primaryChunks.Count()
 	if h.closedAt.IsSet() {
 		sample.storedCount = h.samples[len(h.samples)-1].storedCount
-	} else if progress >= h.noted[h.creator]+h.getNoteStep() && h.isTransferLong {
+	}
+	if h.measureSpeed(now) || !h.closedAt.IsSet() && progress >= h.noted[h.creator]+h.getNoteStep() && h.isTransferLong {
 		h.noted[h.creator] = progress
-		h.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(progress))
+		h.ready.ProgressNote = append(binary.BigEndian.AppendUint16(nil, uint16(progress)), byte(h.speeds[h.creator][0]), byte(h.speeds[h.creator][1]))
 	}
 	sample.medianEndorsedCount = h.findMedian(h.countEndorsed)
 	sample.medianStoredCount = h.findMedian(func(creator genesis.Creator) int { return max(h.noted[creator], h.countEndorsed(creator)) })
@@ -204,11 +208,14 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 	return h.samples[0]
 }
 
-// AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress).
+// AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress) | one speed per plan.
 func (r *Round) AddProgressNote(now time.Duration, creator genesis.Participant, body []byte) {
 	index, isFull := r.Config.CreatorIndex(creator)
-	if !isFull || len(body) != 2 {
+	if !isFull || len(body) != 2+planCount {
 		return
+	}
+	for plan, value := range body[2:] {
+		r.holders.setSpeed(index, plan, speed(value))
 	}
 	r.holders.noted[index] = int(binary.BigEndian.Uint16(body))
 	if r.holders.noted[index] < r.holders.noted[r.creator] && !r.closedAt.IsSet() {
@@ -220,8 +227,9 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 	if h.primaryChunks == h.Geometry.GetAllChunks() {
 		return
 	}
-	reference, step, hasChanged := h.sampleProgress(now), h.getNoteStep(), false
-	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
+	reference, step := h.sampleProgress(now), h.getNoteStep()
+	unscaledCount := min(reference.auditedCount, reference.medianEndorsedCount)
+	hasChanged, medianSpeed := machine.Take(&h.hasNewSpeeds), h.findMedian(func(creator genesis.Creator) int { return int(h.getSpeed(creator, 0)) })
 	faulty := h.findFaultyHolders(now)
 	for index, wasLagging := range h.isLagging {
 		creator := genesis.Creator(index)
@@ -229,10 +237,16 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		if wasLagging {
 			lagThreshold = 3
 		}
+		// Less is expected of a creator that has noted a low speed. A later one is no excuse, because a censor's falls by itself.
+		scale := func(own, median int) int {
+			noted := int(h.getSpeed(creator, 0))
+			return min(own, own*noted/int(h.getSpeed(h.creator, 0)), median, median*noted/medianSpeed)
+		}
 		endorsed := h.countEndorsed(creator)
+		storedCount, auditedCount := scale(reference.storedCount, reference.medianStoredCount), scale(reference.auditedCount, reference.medianEndorsedCount)
 		storesTooFew := 3*max(h.noted[creator]+step, endorsed) < lagThreshold*storedCount
-		endorsesTooFew := auditedCount >= step && 3*endorsed < lagThreshold*auditedCount
-		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= auditedCount
+		endorsesTooFew := unscaledCount >= step && 3*endorsed < lagThreshold*auditedCount
+		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= unscaledCount
 		// On saturated CPUs progress is uneven, and the downloads of substitutes displace those of the holders. Only none at all counts.
 		if h.isCPUSaturated() {
 			storesTooFew, endorsesTooFew, hasStopped = storesTooFew && h.noted[creator] == 0, endorsesTooFew && endorsed == 0, false
@@ -243,12 +257,6 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 	if hasChanged {
 		h.planActiveStripes()
 	}
-}
-
-func (h *holders) planActiveStripes() {
-	active, depth := h.Layout.FindHolders(func(_ int, creator genesis.Creator) bool { return h.isLagging[creator] })
-	h.activeByCreator, h.activeChunks, h.activeDepth = active, h.primaryChunks|h.getChunks(active[h.creator]), depth
-	h.linkToHolders(active[h.creator])
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
@@ -275,12 +283,14 @@ func (h *holders) readRefusals() {
 		for stripe := range h.getWholeStripes(h.getReach(h.activeDepth, 0) &^ h.activeChunks).All() {
 			hasDeclined := func(creator genesis.Creator) bool { return h.Consensus.HasDeclined(creator, participant, stripe) }
 			isDecliningHolder := func(creator genesis.Creator) bool {
-				return h.activeByCreator[creator].Contains(stripe) && !h.isLagging[creator] && hasDeclined(creator)
+				return h.activeByCreator[creator].Contains(stripe) && !h.replaced[creator].Contains(stripe) && hasDeclined(creator)
 			}
 			if !slices.ContainsFunc(h.Layout.GetOrder(stripe)[:min(2*h.activeDepth, len(h.isLagging))], isDecliningHolder) {
 				continue
 			}
-			depth, _ := h.Layout.FindSufficientDepth(stripe, func(creator genesis.Creator) bool { return !h.isLagging[creator] && !hasDeclined(creator) })
+			depth, _ := h.Layout.FindSufficientDepth(stripe, func(creator genesis.Creator) bool {
+				return !h.replaced[creator].Contains(stripe) && !hasDeclined(creator)
+			})
 			if h.Layout.GetRank(stripe, h.creator) < depth {
 				e.declined |= h.Geometry.GetPieceChunks(stripe)
 			}
@@ -308,15 +318,17 @@ func (h *holders) readEndorsements(now time.Duration) {
 		}
 	}
 	// More than f holders may be slow without lagging. In the second half of the grace period, a node that has all its active
-	// pieces therefore substitutes without a budget.
+	// pieces therefore substitutes without a budget, once the planned holders should have them.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
 	isUrgent := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2
+	startedAt, _ := h.speedMeter.start.Get()
+	isPlanOverdue := now >= startedAt+h.planDuration
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {
 		e := &h.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
-		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isUrgent) {
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isUrgent && isPlanOverdue) {
 			// The reach has no bound, because any node may be the only path between holders. Little time may be left for an idle update.
 			busyAt := h.busyAt
 			if isUrgent && (now >= e.progressAt+timeout || h.isAuditBlocked) {
@@ -346,17 +358,12 @@ func (h *holders) listUnendorsedChunks(participants lattice.Bits) []update.Chunk
 
 // selectMostlyStoredChunks returns the chunks, other than active ones, that the node stores for more than half of the labs. It
 // fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
-// From the cut on, an eighth of the labs suffices on a drawn ring, whose stripes are short enough to complete during the vote (journal/overlapped-tail.md).
 func (h *holders) selectMostlyStoredChunks() (chunks update.ChunkSet) {
-	threshold := h.labCount / 2
-	if h.demand != nil && h.Layout.IsDrawn() {
-		threshold = h.labCount / 8
-	}
 	var counts [update.MaxChunkCount]int
 	for participant := range h.entries {
 		for index := range (h.entries[participant].stored &^ h.activeChunks &^ h.auditChunks).All() {
 			counts[index]++
-			if counts[index] > threshold {
+			if counts[index] > h.labCount/2 {
 				chunks |= 1 << index
 			}
 		}

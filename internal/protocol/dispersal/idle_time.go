@@ -23,7 +23,7 @@ func (a *advisor) measureIdleTime(now time.Duration) {
 		count++
 	}
 	for creator := range genesis.Creator(len(a.Config.FullNodes)) {
-		count += a.Consensus.CountEndorsedPieces(creator)
+		count += a.Consensus.CountEndorsedPieces(creator, a.Layout.GetStripes())
 	}
 	// The segments of both request pools share the link, and may all arrive together.
 	if now-meter.progressAt > 2*a.timing.ProgressTimeout()+getTransferTime(2*minTotalWindows*a.Geometry.SegmentBytes, a.linkMbit) {

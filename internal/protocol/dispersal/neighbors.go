@@ -64,7 +64,7 @@ func (h *holders) linkToHolders(stripes availability.StripeSet) {
 	var holderLists [][]genesis.Creator
 	for stripe := range (stripes &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
 		holders := slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()])
-		holderLists = append(holderLists, slices.DeleteFunc(holders, func(creator genesis.Creator) bool { return h.isLagging[creator] }))
+		holderLists = append(holderLists, slices.DeleteFunc(holders, func(creator genesis.Creator) bool { return h.replaced[creator].Contains(stripe) }))
 	}
 	neighbors := slices.Clone(m.base)
 	for count := 1; count <= sourceCount; count++ {

@@ -21,8 +21,6 @@ func (d *downloads) planDownloads(now time.Duration) {
 			// The lab may have failed, and its key never come.
 			if areKeysOverdue {
 				needed = 0
-			} else if d.closedAt.IsSet() {
-				needed = d.holders.primaryChunks | d.holders.relayed[participant]
 			}
 		case stateRevealed:
 			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined
@@ -53,7 +51,7 @@ func (d *downloads) addInterest(chunks update.ChunkSet) {
 
 // submitPieces audits the primary pieces together, so that their endorsements share one bitmap in an event.
 func (d *downloads) submitPieces(now time.Duration, e *entry, needed update.ChunkSet) {
-	if d.holders.primaryChunks&^e.stored != 0 && !d.maySubmitEarly(now, e) {
+	if d.holders.getKeptChunks()&^e.stored != 0 && !d.maySubmitEarly(now, e) {
 		return
 	}
 	if stripes := d.getWholeStripes(needed & e.stored &^ e.submitted); stripes != 0 {
@@ -70,7 +68,7 @@ func (d *downloads) maySubmitEarly(now time.Duration, e *entry) bool {
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
 func (d *downloads) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
-	if active := candidates & (d.holders.auditChunks | d.holders.activeChunks | d.entries[participant].declined); active != 0 {
+	if active := candidates & ((d.holders.auditChunks|d.holders.activeChunks)&^d.holders.deferredChunks | d.entries[participant].declined); active != 0 {
 		return d.groupPriorities[participant], active
 	}
 	level := 0
@@ -78,8 +76,8 @@ func (d *downloads) selectBest(participant genesis.Participant, candidates updat
 		level++
 	}
 	groupPriority, chunks := d.groupPriorities[participant], candidates&d.holders.chunksByRank[level]
-	if !d.closedAt.IsSet() && chunks&d.holders.spareChunks != 0 {
-		// Spare pieces follow the last group.
+	if !d.closedAt.IsSet() && chunks&d.holders.spareChunks != 0 || chunks&d.holders.deferredChunks != 0 {
+		// Spare and deferred pieces follow the last group.
 		groupPriority = d.groupPriorities[d.order[len(d.order)-1]]
 	}
 	return groupPriority + 1 + priority(level), chunks

@@ -37,7 +37,7 @@ type Consensus interface {
 	IsContested(participant genesis.Participant) bool
 	HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool
 	GetEnoughEndorsed(stripe int) lattice.Bits
-	CountEndorsedPieces(creator genesis.Creator) int
+	CountEndorsedPieces(creator genesis.Creator, stripes availability.StripeSet) int
 	HasCut(creator genesis.Creator) bool
 	IsLost(creator genesis.Creator) bool
 	IsExcluded(creator genesis.Creator) bool

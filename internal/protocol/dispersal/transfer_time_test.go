@@ -18,7 +18,7 @@ func TestWaitForTheDeadlineIsNoTransferTime(t *testing.T) {
 		f.storeChunks(allChunks, f.order...)
 		expected := 5 * time.Second
 		if f.advance(59 * time.Second); isHolderSlow {
-			f.AddProgressNote(f.now, f.getPeerAt(0), []byte{0, labCount / 2})
+			f.AddProgressNote(f.now, f.getPeerAt(0), []byte{0, labCount / 2, 0, 0})
 			expected = 64 * time.Second
 		}
 		f.advance(time.Minute)

@@ -138,11 +138,11 @@ func TestFlushSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	f.expect()
 	f.now += 10 * time.Millisecond
 	f.HandleVerdict(f.now, Verdict{Header: f.signHeader(4), Stripes: 1})
-	if f.expect(); f.round.consensus.CountEndorsedPieces(0) != 0 {
+	if f.expect(); f.round.consensus.CountEndorsedPieces(0, 1) != 0 {
 		t.Fatal("the verdict has left before the end of its batch")
 	}
 	f.dispersalOutput.FlushVerdicts = true
-	if f.expect(); f.round.consensus.CountEndorsedPieces(0) != 1 {
+	if f.expect(); f.round.consensus.CountEndorsedPieces(0, 1) != 1 {
 		t.Fatal("the verdict has not left")
 	}
 }
