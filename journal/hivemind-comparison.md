@@ -18,6 +18,6 @@ The loss was not measured here: 3 bits [match float32](codec.md), the fragments 
 
 **Why.** Hivemind's butterfly gives each value one reducer, so a peer receives 75 MB at 8 bits, which take 6.0 s at 100 Mbit/s. Jinhollow gives each stripe f+1 = 6 holders, so that no faulty third decides a result.
 A node then receives about 6/16 of 15 updates and the other stripes' results: 100 MB at 3 bits, which take 8.0 s. Half of Hivemind's time would need under 50 MB, so the target is below this design's floor at 3 bits.
-The fragments need 38 MB, or 3.1 s, and are 2.7 times above that. That gap is not profiled.
+The fragments need 38 MB, or 3.1 s, and are 2.7 times above that. The simulator gives 4.9 s, with 41 MB received and up to 60 MB sent. The rest of the gap, on kernel TCP and with the HTTP API, is not profiled.
 
 **Wrong turns.** Hivemind's peers find no route to addresses in 192.0.2.0/24, and its 8-bit codec fails with NumPy 2.4.
