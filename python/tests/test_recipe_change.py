@@ -15,8 +15,17 @@ import transformers
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from pretrained import compute_language_loss, create_language_model
 from ranks import start_ranks
-from regression import INITIAL
-from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, flatten_weights, get_weights, start_thread
+from regression import INITIAL, Job
+from support import (
+    STEP_COUNT,
+    TIMEOUT_SECONDS,
+    StartNetwork,
+    Trainer,
+    flatten_weights,
+    get_weights,
+    run_labs,
+    start_thread,
+)
 from test_dataset import RecordingModule
 from test_end_states import approve_change, wait_until_agreed
 from torch.utils.data import DataLoader
@@ -134,6 +143,25 @@ def test_model_is_checked_against_the_voted_recipe(start_network: StartNetwork, 
     for future in [start_thread(trainer.run_rounds, 2) for trainer in trainers]:
         with pytest.raises(jinhollow.ModelMismatchError, match="hidden_act"):
             future.result(TIMEOUT_SECONDS)
+
+
+def test_loop_that_ignores_the_error_of_on_recipe_cannot_continue(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    def refuse_change(recipe: Recipe) -> None:
+        if recipe.first_round > 1:
+            raise FileNotFoundError(recipe.content)
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        lab = (job := Job(seed)).open_lab(client, steps_per_round=2, on_recipe=refuse_change)
+        for step_count in (2, 1, 1):
+            with pytest.raises(FileNotFoundError):
+                job.run_steps(step_count)
+        lab.abort()
+
+    nodes = start_network(INITIAL)
+    vote_for_recipe(binary, nodes, tmp_path / "voted.json", FINE_TUNING, 2)
+    run_labs(nodes, train_lab)
 
 
 @pytest.mark.quick

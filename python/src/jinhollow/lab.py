@@ -482,11 +482,9 @@ class Lab:
 
     def _follow_round(self, open_round: Round) -> None:
         shard = open_round.roster.compute_shard()
-        if open_round.recipe:
-            has_new_recipe = open_round.recipe != self.recipe
+        if open_round.recipe != self.recipe:
             self._control.call_deferred(self._follow_recipe, open_round.recipe)
-            if has_new_recipe:
-                self._exchange.check_weights()
+            self._exchange.check_weights()
         for scheduler in self._schedulers:
             self._control.call_deferred(scheduler.set_progress, open_round.model_step_count, open_round.recipe)
         if self._dataset is not None:
@@ -496,17 +494,17 @@ class Lab:
                 "round %d: lab.shard is now %s; data from an earlier shard is another lab's too, so use RoundDataset"
             )
             logger.warning(message, self.round, shard)
+        self._control.raise_deferred_error()  # A loop that ignores the exception gets it again.
         if self._probe:
             self._probe.open_round(self.round)
-        self._loaded_round, self.shard = self.round, shard
+        self._loaded_round, self.shard, self.recipe = self.round, shard, open_round.recipe
 
     def _follow_recipe(self, recipe: Recipe) -> None:
-        if recipe != self.recipe and self._on_recipe:
+        if self._on_recipe:
             self._on_recipe(recipe)
-        if self.recipe not in (None, recipe) and self._leader:
+        if self.recipe and self._leader:
             logger.info("round %d: training continues with the recipe of round %d", self.round, recipe.first_round)
             check_commitment(recipe.content, self._model, self._model_directory)
-        self.recipe = recipe
 
     def _evaluate_model(self, evaluate: Callable[[nn.Module, int], Evaluation], load: Load) -> BaseException | None:
         """Return the exception that this rank raises once the load is complete."""
