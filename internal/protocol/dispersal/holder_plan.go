@@ -14,8 +14,9 @@ import (
 // only adds substitutes, because balancing again would move the stripes that they have begun. See journal/measured-capacities.md.
 const planCount = 2
 
-// A slow creator keeps its stripes up to loadTolerance times the estimated load, and beyond that only those within the estimate.
-const loadTolerance = 1.15
+// A slow creator keeps its stripes if they take at most a share loadTolerance longer than the plan, or one HolderTimeout, in which
+// substitutes would only start.
+const loadTolerance = 0.15
 
 // holderPlan says which creator fetches which stripes. It follows from the noted speeds and from who lags, so all nodes derive the same.
 type holderPlan struct {
@@ -66,7 +67,7 @@ func (h *holders) planActiveStripes() {
 // relieveCreator replaces creator for all but its stripes of lowest rank, if it has far more than maxCount.
 func (h *holders) relieveCreator(creator genesis.Creator, maxCount float64, planIndex int) {
 	kept := h.activeByCreator[creator] &^ h.replaced[creator]
-	if float64(kept.Count()) <= loadTolerance*maxCount {
+	if tolerance := max(loadTolerance, float64(h.timing.HolderTimeout())/float64(max(h.planDuration, 1))); float64(kept.Count()) <= (1+tolerance)*maxCount {
 		return
 	}
 	// By the second plan, half of the time has gone into all its stripes alike.

@@ -8,7 +8,8 @@ import (
 )
 
 func TestSlowHolderKeepsSomeStripesAndOnlyItsFirstSpeedCounts(t *testing.T) {
-	f, slow := newHolder(t)
+	f := newFixture(t, true, 50)
+	slow := f.getPeerAt(0)
 	creator, _ := f.Config.CreatorIndex(slow)
 	primary := f.Layout.GetPrimaryStripes(creator)
 	for _, noted := range []speed{fullSpeed / 2, fullSpeed} {
@@ -21,7 +22,7 @@ func TestSlowHolderKeepsSomeStripesAndOnlyItsFirstSpeedCounts(t *testing.T) {
 }
 
 func TestSecondSpeedsMoveNoStripeOfAnotherHolder(t *testing.T) {
-	f, _ := newHolder(t)
+	f := newFixture(t, true, 50)
 	f.AddProgressNote(f.now, f.getPeerAt(1), []byte{0, 0, byte(minSpeed), 0})
 	f.advance(3 * time.Second)
 	first := f.holders.activeByCreator
