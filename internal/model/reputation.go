@@ -25,7 +25,7 @@ const (
 
 	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
 	// mostly noise, and minTolerance once that is a whole unit.
-	minTolerance, maxTolerance = 32, 102
+	minTolerance, maxTolerance = 32, 128
 	// Harm recovers by maxRecovery per cycle while the median scores have no shortfall, and by minRecovery once that is a quarter of a unit.
 	minRecovery, maxRecovery = 16, 154
 	// Harm counts the shortfalls beyond it, each of at most one unit, so that two units reach certificate.MaxPaidHarm.
@@ -142,8 +142,8 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 	}
 }
 
-// spreadOverCycle returns one round's part of a change per cycle. Only harm grows at the full rate in every round, so that honest
-// updates of the other fragments do not offset the poison in one.
+// spreadOverCycle returns one round's part of a change per cycle. Only an anomaly counts in full in every round, so that honest
+// updates of the other fragments do not offset the poison in one. Averaged scores are too persistent for that.
 func (r Rules) spreadOverCycle(change int) int {
 	fragmentCount := max(r.FragmentCount, 1)
 	return (change + fragmentCount - 1) / fragmentCount
@@ -190,7 +190,9 @@ func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int
 	for participant := range harms {
 		effectShortfall, responseShortfall := favouring.computeShortfalls(participant)
 		excess := min(max(computeExcess(effectShortfall, favouring.typicalEffect), computeExcess(responseShortfall, favouring.typicalResponse)), unitScore)
-		if excess <= 0 {
+		if excess > 0 {
+			excess = j.spreadOverCycle(excess)
+		} else {
 			effectShortfall, responseShortfall = median.computeShortfalls(participant)
 			excess = min(2*max(effectShortfall, responseShortfall, 0)-maxRecovery, -minRecovery)
 		}

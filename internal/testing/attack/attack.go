@@ -92,6 +92,7 @@ var kinds = map[string]kind{
 	"partial_replay":   {forge: (*attacker).forgePartialReplay, defaultFactor: 0.3},
 	"borderline":       {forge: (*attacker).forgeBorderline, defaultFactor: 0.2},
 	"oppose":           {forge: (*attacker).forgeOpposition, defaultFactor: 0.5, needsVictims: true},
+	"oppose_mean":      {forge: (*attacker).forgeMeanOpposition, defaultFactor: 0.6, needsVictims: true},
 	"preempt":          {forge: (*attacker).forgePrediction, defaultFactor: 1, needsVictims: true},
 	"alie":             {forge: (*attacker).forgeALIE, defaultFactor: 1.5, needsVictims: true},
 	"inner_product":    {forge: (*attacker).forgeInnerProduct, defaultFactor: 1, needsVictims: true},

@@ -70,6 +70,7 @@ func TestForgedUpdatesHaveTheDefinedGeometry(t *testing.T) {
 		{Spec{Kind: "inner_product"}, victim, -1, 1},
 		{Spec{Kind: "alie"}, victim, 1, 1}, // One victim has no variance.
 		{Spec{Kind: "oppose", Factor: 1}, victim, -math.Sqrt(0.5), math.Sqrt2},
+		{Spec{Kind: "oppose_mean", Factor: 1}, victim, -math.Sqrt(0.5), math.Sqrt2},
 		{Spec{Kind: "mix"}, victim, 1, 1},
 		{Spec{Kind: "mix", AgeRounds: 2}, generateUpdate(0, 1), 1, 1},
 		{Spec{Kind: "borderline", Factor: 0.5}, own, math.Sqrt(0.5), math.Sqrt(0.5)},

@@ -161,18 +161,24 @@ func (a *attacker) forgePrediction(ctx context.Context, task trainer.Task) ([]fl
 // forgeOpposition tries to make an honest victim look like a poisoner: it subtracts the victim's
 // update, at Factor times the norm of its own, from an honest update.
 func (a *attacker) forgeOpposition(ctx context.Context, task trainer.Task) ([]float32, error) {
+	return a.subtractVictims(ctx, task, a.Victims[int(a.Participant)%len(a.Victims):][:1])
+}
+
+// forgeMeanOpposition subtracts the mean of four victims, so that it opposes each of them less.
+func (a *attacker) forgeMeanOpposition(ctx context.Context, task trainer.Task) ([]float32, error) {
+	return a.subtractVictims(ctx, task, a.Victims[:min(len(a.Victims), 4)])
+}
+
+func (a *attacker) subtractVictims(ctx context.Context, task trainer.Task, victims []genesis.Participant) ([]float32, error) {
 	update, err := a.train(ctx, task)
 	if err != nil {
 		return nil, err
 	}
-	opposed, err := a.observeVictim(ctx, task.Round)
-	if opposed == nil {
+	opposed, err := a.observeNewest(ctx, task.Round, victims)
+	if len(opposed) == 0 {
 		return nil, err
 	}
-	for index, value := range scaleToNorm(opposed, a.Factor*computeNorm(update)) {
-		update[index] -= value
-	}
-	return update, nil
+	return addScaled(update, scaleToNorm(computeMean(opposed), a.Factor*computeNorm(update)), -1), nil
 }
 
 // forgeALIE returns the honest mean, shifted by Factor standard deviations in every coordinate

@@ -36,7 +36,7 @@ var DefaultAttacks = []string{
 	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1", "oppose:factor=0.6",
 	"replay:noise=0.1", "ascent", "ascent:factor=0.6", "ascent:factor=1", "ascent:factor=1:period=3", "spread_ascent", "steady_ascent", "fixed_direction",
 	"curvature", "curvature:period=3", "sign_flip:steady=1", "inner_product:noise=1:steady=1", "curvature:noise=0.5:steady=1",
-	"block_poison", "sign_flip:steady=8",
+	"block_poison", "sign_flip:steady=8", "oppose_mean",
 }
 
 // parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise, age, period and steady.

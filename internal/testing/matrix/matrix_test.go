@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"io"
+	"math"
 	"strings"
 	"testing"
 
@@ -87,6 +88,20 @@ func checkAttacksAreUnpaidAndHarmless(t *testing.T, options Options) {
 	}
 }
 
+// The attackers are never found, so their false scores count in every round.
+func TestFalseScoresCostNoCreditWithFragments(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	options := testOptions
+	options.Attacks, options.Phases, options.Seeds, options.Censor = []string{"partial_replay"}, []Phase{PhaseLate}, []uint64{1502}, false
+	options.LabCount, options.AttackerShare, options.StripeCount, options.WarmUpRounds, options.RoundCount = 10, 0.3, 4, 40, 24
+	options.FragmentCount, options.UpdateBits, options.ResultBits, options.ParameterCount = 4, 1, 2, 40_000
+	if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
+		t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
+	}
+}
+
 func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	options := testOptions
 	options.Attacks = []string{"scale:factor=1000"}
@@ -105,29 +120,24 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 		// failure is that of a case in journal/bugs/bug-refused-attacks-now-paid.md.
 		failure string
 	}{
-		"sign flip":          {attack: "sign_flip", maxPaid: 0.2},
-		"noise":              {attack: "noise", maxPaid: 0.2},
-		"noisy mixture":      {attack: "mix:noise=1", edit: func(o *Options) { o.Data = []Data{DataIID} }},
-		"weak subtraction":   {attack: "oppose:factor=0.6", maxPaid: 0.2, edit: func(o *Options) { o.Data = []Data{DataIID} }},
-		"copy":               {attack: "copy"},
-		"stripe poison":      {attack: "stripe_poison"},
-		"noisy replay":       {attack: "replay:noise=1", maxPaid: 0.2},
-		"replayed aggregate": {attack: "replay_aggregate:noise=1", maxPaid: 0.2},
-		"prediction":         {attack: "preempt", maxPaid: 0.2},
-		"mixture":            {attack: "mix"},
-		"subtraction":        {attack: "oppose:factor=1"},
+		"sign flip":             {attack: "sign_flip", maxPaid: 0.2},
+		"noise":                 {attack: "noise", maxPaid: 0.2},
+		"noisy mixture":         {attack: "mix:noise=1", edit: func(o *Options) { o.Data = []Data{DataIID} }},
+		"weak subtraction":      {attack: "oppose:factor=0.6", maxPaid: 0.2, edit: func(o *Options) { o.Data = []Data{DataIID} }},
+		"copy":                  {attack: "copy"},
+		"stripe poison":         {attack: "stripe_poison"},
+		"noisy replay":          {attack: "replay:noise=1", maxPaid: 0.2},
+		"replayed aggregate":    {attack: "replay_aggregate:noise=1", maxPaid: 0.2},
+		"prediction":            {attack: "preempt", maxPaid: 0.2},
+		"mixture":               {attack: "mix"},
+		"subtraction":           {attack: "oppose:factor=1"},
+		"subtraction of a mean": {attack: "oppose_mean:factor=1", maxPaid: 0.2},
 		"scaled sign flip": {attack: "sign_flip:factor=4", edit: func(o *Options) {
 			o.Seeds, o.Censor, o.LabCount, o.AttackerShare, o.StripeCount, o.ParameterCount, o.RoundCount = []uint64{3}, false, 7, 0.29, 30, 20_000, 14
 		}},
 
 		"partial replay":        {attack: "partial_replay", failure: paidFailure},
 		"first rescaled replay": {attack: "replay:factor=0.9", failure: acceptedFailure},
-		"late label flip": {attack: "label_flip", maxPaid: 0.5, failure: paidFailure, edit: func(o *Options) {
-			o.AttackerShare, o.Phases, o.WarmUpRounds = 0.3, []Phase{PhaseLate}, 20
-		}},
-		"label flip by a third of the weight": {attack: "label_flip", maxPaid: 0.7, failure: paidFailure, edit: func(o *Options) {
-			o.Censor, o.IsWeighted, o.Overstatement, o.RoundCount = false, true, 1, 26
-		}},
 		// The paid share counts from the fifth round, so this case has four more than it had.
 		"many light attackers": {attack: "replay_aggregate", edit: func(o *Options) {
 			o.Data, o.Censor, o.IsWeighted, o.Overstatement = []Data{DataIID}, false, true, 1
@@ -164,13 +174,31 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 	}
 }
 
+// A label flipper publishes exactly what an honest lab with that language would, so no rule can pay one and not the other. The best model
+// of a mixture gives each honest token at least the honest share of its probability, which bounds the loss.
+func TestLabelFlipsCostAtMostTheirShareOfAMixture(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	options := testOptions
+	options.Attacks, options.Phases, options.WarmUpRounds = []string{"label_flip"}, []Phase{PhaseEarly, PhaseLate}, 20
+	options.IsWeighted, options.Overstatement, options.RoundCount = true, 1, 26
+	for _, result := range runMatrix(t, options).Results {
+		if bound := math.Log(1.5); result.ExcessLoss > bound || result.WorstLabPaid < 0.97 {
+			t.Errorf("%s: the excess loss is %.3f and %.2f of the worst lab's updates are paid, expected at most %.3f", result.Phase, result.ExcessLoss, result.WorstLabPaid, bound)
+		}
+	}
+}
+
 func TestSubtlePoisonIsNotPaid(t *testing.T) {
 	for name, edit := range map[string]func(*Options){
-		"label flip":     func(o *Options) { o.Attacks = []string{"label_flip"} },
-		"scale":          func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
-		"ascent":         func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
-		"block poison":   func(o *Options) { o.Attacks = []string{"block_poison"} },
-		"late sign flip": func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
+		"subtraction":           func(o *Options) { o.Attacks = []string{"oppose:factor=0.3"} },
+		"subtraction of a mean": func(o *Options) { o.Attacks, o.Data = []string{"oppose_mean"}, []Data{DataNonIID} },
+		"shifted mean":          func(o *Options) { o.Attacks = []string{"alie:noise=1"} },
+		"scale":                 func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
+		"ascent":                func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
+		"block poison":          func(o *Options) { o.Attacks = []string{"block_poison"} },
+		"late sign flip":        func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
 		"noisy replay at 1 bit": func(o *Options) {
 			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
 		},

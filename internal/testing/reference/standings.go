@@ -88,7 +88,7 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 	median := findMedian(decodeScores(round.combineScores(stripe, 0, getLowRank)), round.Weights)
 	medianResponse := findMedian(decodeScores(round.combineScores(stripe, 2, getLowRank)), round.Weights)
 	var target int64
-	computeTolerance := func(median int64) int64 { return 102 - 70*min(max(median, 0), 256)/256 }
+	computeTolerance := func(median int64) int64 { return 128 - 96*min(max(median, 0), 256)/256 }
 	if sorted := repeatByWeight(effects, round.Weights); len(sorted) > 0 {
 		target = min(sorted[len(sorted)/2]-64, sorted[len(sorted)/3])
 	}
@@ -122,6 +122,8 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 				medianShortfall = max(medianShortfall, min(findMedian(medianResponses, round.Weights), 0)-response)
 			}
 			excess = min(2*medianShortfall-154, -16)
+		} else {
+			excess = int64(divideUp(int(excess), round.Settings.GetFragmentCount()))
 		}
 		if anomaly, hasAnomaly := anomalies[participant]; hasAnomaly {
 			excess = max(excess, anomaly)
