@@ -58,3 +58,8 @@ and one lab that trains with PyTorch on its CPU. The others publish noise. Other
 In round 6 the full nodes had closed at 0.15 s, audited at 0.95, cut at 1.15, held all results at 1.90 and the model at 2.35; the last of them was 0.02 to 0.2 s behind at each step. They waited for 3% of the transfer, with 1.7 cores
 and 59% of the downlink in use, and for 72% of the 0.2 s before the cut. The outer step took 0.46 s on 3.9 cores. The limit is about 1.7 s: 0.2 GB at 1 Gbit/s take 1.6 s, of which 0.3 s precede the last publish, and six one-way delays add 0.4 s.
 The PyTorch loop was blocked for 2.0 to 2.6 s of each 60 s, mostly to load the fragment.
+
+## Further questions for separate machines
+
+Do substitutes that follow measured speeds, and the cheaper audit, shorten the real round as they do the simulated one? And do the three failures hold together at 600 full nodes, with three events per second from each,
+whose simulation needs over 30 GB for the events alone? Both use the same 200 hosts.
