@@ -58,17 +58,14 @@ func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self
 	return neighbors
 }
 
-// linkToHolders gives a substitute sourceCount sources of each of stripes, in turns. Those of earlier calls stay while there is room.
+// linkToHolders gives the node one working holder of every stripe, and then sourceCount of each of stripes, in turns. A relay
+// may have the same failed holders as the lab whose first copy it takes. The sources of earlier calls stay while there is room.
 func (h *holders) linkToHolders(stripes availability.StripeSet) {
-	m := h.machine
-	var holderLists [][]genesis.Creator
-	for stripe := range (stripes &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
-		holders := slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()])
-		holderLists = append(holderLists, slices.DeleteFunc(holders, func(creator genesis.Creator) bool { return h.replaced[creator].Contains(stripe) }))
-	}
-	neighbors := slices.Clone(m.base)
-	for count := 1; count <= sourceCount; count++ {
-		for _, holders := range holderLists {
+	m, neighbors := h.machine, slices.Clone(h.machine.base)
+	for count, linked := 1, h.Layout.GetStripes(); count <= sourceCount; count, linked = count+1, stripes {
+		for stripe := range (linked &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
+			holders := slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()])
+			holders = slices.DeleteFunc(holders, func(creator genesis.Creator) bool { return h.replaced[creator].Contains(stripe) })
 			neighbors = appendHolders(neighbors, h.Config, h.Self, holders, count)
 		}
 	}

@@ -3,6 +3,7 @@ package dispersal
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -39,5 +40,19 @@ func TestLinksStayWithinTheLimitWhileFNodesAreExempt(t *testing.T) {
 					nodeCount, layout.GetExemptCount(), count, transport.MaxPayloadNeighbors)
 			}
 		}
+	}
+}
+
+func TestNodeLinksToAFurtherHolderIfThoseAmongItsNeighborsAreLost(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	holders := f.Layout.GetOrder(0)[:f.Layout.GetReplicationFactor()]
+	lost, working := holders[1:], f.Config.FullNodes[holders[0]]
+	f.machine.base = slices.DeleteFunc(f.machine.base, func(id genesis.Participant) bool { return id == working })
+	for _, creator := range lost {
+		f.dag.lostCreators, f.dag.pieceCounts[creator] = append(f.dag.lostCreators, creator), 0
+	}
+	f.neighbors = nil
+	if f.advance(3 * time.Second); f.holders.activeChunks.Contains(0) || !slices.Contains(f.neighbors, working) {
+		t.Errorf("the neighbours are %v and the active chunks %#x, expected holder %d and not stripe 0", f.neighbors, f.holders.activeChunks, working)
 	}
 }
