@@ -150,7 +150,7 @@ func (c *Commitment) countFiles(isCounted func(name string) bool) (fileCount int
 // has none. It does not read the base model.
 func CheckDirectory(encodedRecipe []byte, directory string) error {
 	var decoded recipe
-	if decodeJSON(encodedRecipe, &decoded) != nil || decoded.Commitment == nil {
+	if decodeJSON(genesis.NormalizeText(encodedRecipe), &decoded) != nil || decoded.Commitment == nil {
 		return nil
 	}
 	actual, err := readDirectory(directory, tokenizerPattern.MatchString)

@@ -71,6 +71,14 @@ func TestRecipeCommitsToNamedChatTemplates(t *testing.T) {
 	}
 }
 
+func TestRecipeWithAByteOrderMarkIsChecked(t *testing.T) {
+	recipe := buildRecipe(t, createDirectory(t, map[string]string{"config.json": "{}", "tokenizer.json": "first"}))
+	other := createDirectory(t, map[string]string{"config.json": "{}", "tokenizer.json": "second"})
+	if err := CheckDirectory([]byte("\ufeff"+strings.ReplaceAll(recipe, "\n", "\r\n")), other); !strings.Contains(fmt.Sprint(err), "tokenizer.json") {
+		t.Errorf("error is %v, expected a difference in tokenizer.json", err)
+	}
+}
+
 func TestRecipeCommitsToVocabularyFiles(t *testing.T) {
 	for _, name := range []string{"tekken.json", "source.spm", "spm.model", "tokenizer.model.v3", "bpe.codes", "vocab-src.json", "tiktoken.model", "normalizer.json"} {
 		files := map[string]string{"config.json": "{}", ChatTemplateDirectory + "/tool_use.jinja": "template"}
