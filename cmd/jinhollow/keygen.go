@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -64,6 +65,7 @@ func loadEntries(paths []string) (members []genesis.Member, _ error) {
 }
 
 // expandEntryDirectories replaces each directory by its files with the extension .toml, in the order of their names.
+// It skips hidden files, such as the ._NAME.toml that macOS puts into an archive.
 func expandEntryDirectories(paths []string) (files []string, _ error) {
 	for _, path := range paths {
 		if info, err := os.Stat(path); err != nil || !info.IsDir() {
@@ -76,8 +78,12 @@ func expandEntryDirectories(paths []string) (files []string, _ error) {
 		}
 		previousCount := len(files)
 		for _, entry := range entries {
-			if filepath.Ext(entry.Name()) == ".toml" {
-				files = append(files, filepath.Join(path, entry.Name()))
+			switch file := filepath.Join(path, entry.Name()); {
+			case strings.HasPrefix(entry.Name(), "."):
+			case strings.EqualFold(filepath.Ext(file), ".toml"):
+				files = append(files, file)
+			default:
+				fmt.Fprintf(os.Stderr, "warning: skipping %q, which lacks the extension .toml\n", file)
 			}
 		}
 		if len(files) == previousCount {
