@@ -519,6 +519,8 @@ components:
         delegate: {$ref: "#/components/schemas/Count"}
         public_key: {$ref: "#/components/schemas/Hash", description: Only in a response. The delegation lapses when the delegate has another key.}
         scopes: {type: array, items: {enum: [timing, training, labs]}}
+        round_period: {type: string, description: Only in a response. The scope `timing` covers half to four times this value.}
+        straggler_timeout: {type: string, description: As `round_period`.}
     Activity:
       type: array
       description: The labs that are joining or inactive, or whose last entry is `missing`, in ascending order.

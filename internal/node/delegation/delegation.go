@@ -40,6 +40,9 @@ type Delegation struct {
 	Delegate  genesis.Participant `json:"delegate"`
 	PublicKey signing.PublicKey   `json:"public_key"`
 	Scopes    []Scope             `json:"scopes"`
+	// RoundPeriod and StragglerTimeout are those at the time of the delegation. Timing covers values near them.
+	RoundPeriod      genesis.Duration `json:"round_period"`
+	StragglerTimeout genesis.Duration `json:"straggler_timeout"`
 }
 
 // New returns the Delegation of self to delegate.
@@ -51,7 +54,21 @@ func New(config *genesis.Config, self, delegate genesis.Participant, scopes []Sc
 	if len(scopes) == 0 || slices.ContainsFunc(scopes, func(scope Scope) bool { return !slices.Contains(known, scope) }) {
 		return nil, fmt.Errorf("scopes is %.40q, expected some of %q", scopes, known)
 	}
-	return &Delegation{delegate, config.Members[delegate].PublicKey, slices.Compact(slices.Sorted(slices.Values(scopes)))}, nil
+	return &Delegation{
+		Delegate: delegate, PublicKey: config.Members[delegate].PublicKey, Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
+		RoundPeriod: config.Settings.RoundPeriod, StragglerTimeout: getStragglerTimeout(config.Settings),
+	}, nil
+}
+
+func getStragglerTimeout(settings genesis.Settings) genesis.Duration {
+	return genesis.Duration(settings.GetStragglerTimeout(settings.Period()))
+}
+
+// isRoutineDuration reports whether a change from current to next stays between half and four times delegated. Much shorter
+// durations would exclude honest labs until they are inactive, and much longer ones would delay the vote that undoes them.
+// The range is fixed at the delegation, because a delegate could repeat a relative step.
+func isRoutineDuration(delegated, current, next genesis.Duration) bool {
+	return current == next || min(current, next) >= delegated/2 && max(current, next) <= 4*delegated
 }
 
 // IsInForce reports whether d is not nil and its delegate is a full node of config with the same key.
@@ -64,6 +81,10 @@ func (d *Delegation) Covers(config *genesis.Config, text string) bool {
 	next, err := config.Preview(text)
 	var rest genesis.Amendment
 	if err != nil || genesis.DecodeTOML([]byte(text), &rest) != nil || !slices.Equal(next.FullNodes, config.FullNodes) || next.Settings.State == genesis.Ended {
+		return false
+	}
+	if !isRoutineDuration(d.RoundPeriod, config.Settings.RoundPeriod, next.Settings.RoundPeriod) ||
+		!isRoutineDuration(d.StragglerTimeout, getStragglerTimeout(config.Settings), getStragglerTimeout(next.Settings)) {
 		return false
 	}
 	// What the scopes permit is cleared, so a key that a later version adds is not routine.
