@@ -3,6 +3,7 @@ package trainer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -47,5 +48,21 @@ func TestTrainerEndsItsStepsWhenItsRoundIsClosed(t *testing.T) {
 				t.Errorf("computeUpdate returned %v after %d status requests, expected nil after at least %d", err, requestCount.Load(), len(statuses))
 			}
 		})
+	}
+}
+
+func TestTrainerStopsWhenItsNodeRunsAnotherNetwork(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		status := api.Status{NetworkID: "successor", Round: 1, Phase: "open", Current: true, Weight: 1, Published: true}
+		if request.URL.Query().Get("round") == "1" {
+			status.NetworkID, status.Round = "predecessor", 50
+		}
+		json.NewEncoder(writer).Encode(status)
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := Run(ctx, must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: DefaultRecipe()}); !errors.Is(err, errOtherNetwork) {
+		t.Errorf("Run returned %v, expected %v", err, errOtherNetwork)
 	}
 }

@@ -27,6 +27,9 @@ const (
 	defaultIdleTimeout = 2 * statusTimeout
 )
 
+// errOtherNetwork shows a successor run, which keeps the API's address and tokens but numbers its rounds anew.
+var errOtherNetwork = errors.New("the node now runs another network")
+
 // Hooks let localnet schedule and observe publishing. Each may be nil.
 type Hooks struct {
 	// BeforePublish runs once the update is computed. It may block, and returns false to skip the round.
@@ -70,6 +73,8 @@ type runner struct {
 	// loadedHashes are those of the model's common weights.
 	loadedHashes map[int]signing.Hash
 
+	// networkID is that of the first status.
+	networkID string
 	// votedRecipeRound is the api.Status.RecipeRound of the last recipe that followRecipe has taken.
 	votedRecipeRound uint64
 	// uploadDuration is that of the last successful publish request, or of a longer late one since.
@@ -171,7 +176,11 @@ func (r *runner) getFragmentRecipe(round uint64) Recipe {
 func (r *runner) waitForStatus(ctx context.Context, round uint64) (api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.idleTimeout)
 	defer cancel()
-	return r.client.WaitForStatus(ctx, round, statusTimeout)
+	status, err := r.client.WaitForStatus(ctx, round, statusTimeout)
+	if r.networkID = cmp.Or(r.networkID, status.NetworkID); err == nil && status.NetworkID != r.networkID {
+		err = fmt.Errorf("%w: its id is %s, expected %s; restart the trainer", errOtherNetwork, status.NetworkID, r.networkID)
+	}
+	return status, err
 }
 
 func (r *runner) isInRange(round uint64) bool { return r.LastRound == 0 || round <= r.LastRound }
@@ -183,7 +192,8 @@ func isPermanent(err error) bool {
 		status := apiError.HTTPStatus
 		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusRequestEntityTooLarge
 	}
-	return errors.Is(err, errUnusableRecipe) || errors.Is(err, safetensors.ErrInvalid) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
+	return errors.Is(err, errUnusableRecipe) || errors.Is(err, safetensors.ErrInvalid) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly) ||
+		errors.Is(err, errOtherNetwork)
 }
 
 // trainRound returns nil if there is nothing more to do in round, whose base model has hashes.

@@ -79,6 +79,8 @@ class Client:
     OSError or http.client.HTTPException for a connection failure. `wait` is a server-side timeout in seconds.
     """
 
+    _network_id: str | None = None
+
     def __init__(
         self, url: str | None = None, token: str | None = None, ca_file: str | os.PathLike[str] | None = None
     ) -> None:
@@ -97,6 +99,11 @@ class Client:
     def get_status(self, round_number: int = 0, wait: float = 0) -> Status:
         """Return the status once round `round_number` is open, or after `wait` seconds."""
         document = self.get_json(f"/v1/status?round={round_number}&wait={wait:f}s", wait)
+        # A successor run keeps the URL and the token, but numbers its rounds and participants anew.
+        network_id = document.get("network_id")
+        self._network_id = self._network_id or network_id
+        if network_id != self._network_id:
+            raise RuntimeError(f"the node now runs network {network_id}, not {self._network_id}; restart the trainer")
         return Status(**{field.name: document[field.name] for field in fields(Status) if field.name in document})
 
     def get_network(self) -> Any:
