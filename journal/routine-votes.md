@@ -34,9 +34,15 @@ A simulated round of 150 full nodes that agreed on 600 labs took 1.54 s, against
 
 The scopes list what is routine, and an amendment is covered only if nothing remains after removing that. A key of a later version is therefore not routine by default.
 
+*Wrong guess:* that any duration is routine. With a period of 100 ms a delegate could make labs with real training steps `missing`, and so inactive. With 24 hours it could delay the vote against itself.
+A bound relative to the present value can be applied repeatedly, so the range is fixed at the delegation.
+
 ## Losing the quorum
 
 Certificates hold the first quorum of signatures, and dial errors cover only neighbours, so neither says who is down. A full node counts the creators without an event in two consecutive DAGs.
 
 No rule lets a minority continue the same network: it cannot tell a loss from a partition. `genesis successor` founds a new one instead. Its genesis file depends only on certified
 state and the flags, so the survivors need to exchange no file, and compare one hash.
+
+The first version made founders of the joining labs. With 600 of them that had not started, the successor accepted "4 of the 302 updates required". It now leaves them to a vote.
+It also wrote each moved address into `peer_addresses`, which hid that lab's next move. It now does so only if every full node has moved.

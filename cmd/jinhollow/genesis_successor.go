@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -32,6 +36,9 @@ type genesisSuccessorCommand struct {
 	outputFlags
 }
 
+// joiningDirectoryName is the directory with the public entries of successor.joining.
+const joiningDirectoryName = "joining"
+
 // successor holds the inputs of a successor's genesis file. They are the same at every survivor.
 type successor struct {
 	predecessor api.Network
@@ -41,6 +48,8 @@ type successor struct {
 	// participants maps the predecessor's numbers to those in members.
 	participants map[genesis.Participant]genesis.Participant
 	members      []genesis.Member
+	// joining holds the light nodes that did not count yet. As founders they would count at once, and could prevent every step.
+	joining map[genesis.Participant]genesis.Member
 }
 
 // Run needs no quorum, and changes nothing in the running node.
@@ -84,6 +93,9 @@ func (c *genesisSuccessorCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := next.writeJoiningEntries(filepath.Join(c.Directory, joiningDirectoryName)); err != nil {
+		return err
+	}
 	initializer := initCommand{Directory: c.Directory, Model: []string{checkpointPath}, Recipe: recipePath}
 	if err := initializer.writeFiles(nodeConfig, files, config); err != nil {
 		return err
@@ -110,7 +122,9 @@ func (c *genesisSuccessorCommand) readPredecessor(ctx context.Context, client *a
 	if err := c.buildRoster(&next); err != nil {
 		return next, err
 	}
-	if _, survives := next.participants[*cmp.Or(status.Participant, new(genesis.Participant(genesis.MaxMembers)))]; !survives {
+	self := *cmp.Or(status.Participant, new(genesis.Participant(genesis.MaxMembers)))
+	_, isJoining := next.joining[self]
+	if _, survives := next.participants[self]; !survives && !isJoining {
 		return next, inputErrorf("this node's lab is not in the successor's roster")
 	}
 	next.round, next.modelHash = *cmp.Or(c.Round, &status.FinalizedRound), next.predecessor.Model.InitialHash
@@ -147,15 +161,43 @@ func (c *genesisSuccessorCommand) buildRoster(next *successor) error {
 		}
 		members[participant].Full, members[participant].Address = true, address
 	}
-	next.participants = map[genesis.Participant]genesis.Participant{}
+	next.participants, next.joining = map[genesis.Participant]genesis.Participant{}, map[genesis.Participant]genesis.Member{}
+	var inactive []string
 	for index, member := range members {
-		if !member.Removed {
-			next.participants[genesis.Participant(index)], next.members = genesis.Participant(len(next.members)), append(next.members, member)
+		switch lab := next.predecessor.Activity.Get(genesis.Participant(index)); {
+		case member.Removed:
+		case lab.IsJoining && !member.Full:
+			next.joining[lab.Participant] = member
+		default:
+			next.participants[lab.Participant], next.members = genesis.Participant(len(next.members)), append(next.members, member)
+			if lab.IsInactive && !member.Full {
+				inactive = append(inactive, fmt.Sprint(index))
+			}
 		}
+	}
+	if len(inactive) > 0 {
+		fmt.Fprintf(os.Stderr, "warning: inactive labs count in the successor's thresholds again; --remove %s leaves them out\n", strings.Join(inactive, ","))
 	}
 	added, err := loadEntries(c.Add)
 	next.members = append(next.members, added...)
 	return cmp.Or(err, checkWeightsDeclared(members, added))
+}
+
+func (s successor) writeJoiningEntries(directory string) error {
+	if len(s.joining) == 0 {
+		return nil
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return err
+	}
+	for participant, member := range s.joining {
+		entry, err := toml.Marshal(member)
+		if err := cmp.Or(err, createFile(filepath.Join(directory, fmt.Sprintf("%04d.toml", participant)), entry, publicFileMode)); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(os.Stderr, "The %d joining labs are not founders. Add them to the running successor with: jinhollow roster propose --add %s\n", len(s.joining), directory)
+	return nil
 }
 
 func (s successor) downloadCheckpoint(ctx context.Context, client *api.Client, path string) error {
@@ -212,7 +254,10 @@ func (s successor) buildNodeFiles(config node.ConfigFile, genesisText []byte) (_
 		if *path == "" {
 			continue
 		}
-		if files[name], err = input.ReadFile(*path, input.MaxTextBytes); err != nil {
+		content, err := input.ReadFile(*path, input.MaxTextBytes)
+		if err == nil {
+			files[name] = content
+		} else if !errors.Is(err, fs.ErrNotExist) || name != node.DefaultReadTokenFile && name != node.DefaultVoteTokenFile { // These two are optional.
 			return nil, nil, inputError{err}
 		}
 		*path = name
@@ -223,11 +268,25 @@ func (s successor) buildNodeFiles(config node.ConfigFile, genesisText []byte) (_
 			revealDelegates = append(revealDelegates, participant)
 		}
 	}
-	config.RevealDelegates, config.PeerAddresses = revealDelegates, map[genesis.Participant]string{}
+	config.RevealDelegates, config.PeerAddresses = revealDelegates, s.selectPeerAddresses(config.PeerAddresses)
+	return &config, files, nil
+}
+
+// selectPeerAddresses renumbers the operator's overrides. An override hides the later moves of its peer, so the addresses
+// from signed records are added only if no full node is left at its roster address to pass such records on.
+func (s successor) selectPeerAddresses(overrides map[genesis.Participant]string) map[genesis.Participant]string {
+	moved, overridden := map[genesis.Participant]string{}, map[genesis.Participant]string{}
 	for previous, address := range s.predecessor.Addresses {
 		if participant, survives := s.participants[previous]; survives && s.members[participant].Address == s.predecessor.Members[previous].Address {
-			config.PeerAddresses[participant] = address
+			if moved[participant] = address; overrides[previous] != "" {
+				overridden[participant] = address
+			}
 		}
 	}
-	return &config, files, nil
+	for participant, member := range s.members {
+		if member.Full && moved[genesis.Participant(participant)] == "" {
+			return overridden
+		}
+	}
+	return moved
 }

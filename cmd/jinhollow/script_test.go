@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 }
 
 // TestScripts runs testdata/script/*.txtar. A script has the commands below, and the unused loopback addresses
-// $ADDRESS0 to $ADDRESS11.
+// $ADDRESS0 to $ADDRESS13.
 func TestScripts(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
@@ -36,7 +36,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: filepath.Join("testdata", "script"),
 		Setup: func(env *testscript.Env) error {
-			for index := range 12 {
+			for index := range 14 {
 				env.Setenv(fmt.Sprintf("ADDRESS%d", index), findUnusedAddress())
 			}
 			testdata, err := filepath.Abs("testdata")
