@@ -16,6 +16,8 @@ A vote that changes an earlier lab's weight admits all at once. Otherwise "remov
 total as a floor would avoid that stop, but a raised weight then has no bound that follows from the assumption. The proposal warns when the labs that publish would no longer suffice.
 
 Admission is final. Faulty labs can start early to bring it forward, and then stop: the model then waits for half of the new roster, as it did before this rule.
+Falling back to the earlier labs would avoid that wait. But it could end only once five sixths have started, which may be never, and until then two of four
+founders could move the model in every round that lacks half of the roster. Release 0.4.0 takes no step there.
 
 Joining labs earn credit without being scored, as in any round without a step. Withholding it would make starting early a loss, and then nobody would.
 
