@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -32,23 +33,27 @@ func (c *rosterLeaveCommand) Run(ctx context.Context) error {
 			lastMessage = message
 		}
 	}
-	for ; ; parallel.Sleep(ctx, departureRetryInterval) {
+	for hasSent := false; ; parallel.Sleep(ctx, departureRetryInterval) {
 		round, err := client.SendDeparture(ctx)
-		if api.GetErrorCode(err) == api.CodeNotCurrent && !c.NoWait {
-			report("retrying: %v", err)
-			continue
-		} else if err != nil {
-			return err
-		}
-		result := map[string]any{"round": round, "certified": !c.NoWait}
-		if c.NoWait {
+		result, isCertified := map[string]any{"round": round, "certified": !c.NoWait}, false
+		if err == nil && c.NoWait {
 			return c.printResult(result, fmt.Sprintf("full nodes have the notice for round %d\n", round))
+		} else if err == nil {
+			report("full nodes have the notice; waiting for the decision of round %d", round)
+			hasSent = true
+			isCertified, err = waitForDeparture(ctx, client, round)
 		}
-		report("full nodes have the notice; waiting for the decision of round %d", round)
-		if isCertified, err := waitForDeparture(ctx, client, round); err != nil {
-			return err
-		} else if isCertified {
+		// A node that has answered before may be restarting, and its new process then outranks the notice.
+		_, isAPIError := errors.AsType[*api.Error](err)
+		isTemporary := api.GetErrorCode(err) == api.CodeNotCurrent || hasSent && (!isAPIError || api.GetErrorCode(err) == api.CodeUnavailable)
+		switch {
+		case err == nil && isCertified:
 			return c.printResult(result, fmt.Sprintf("this lab is inactive from round %d until its next accepted update\n", round+1))
+		case err == nil:
+		case isTemporary && !c.NoWait && ctx.Err() == nil:
+			report("retrying: %v", err)
+		default:
+			return err
 		}
 	}
 }
