@@ -19,8 +19,8 @@ piece; 13 to the segments' SHA-256; 12 to AES-CTR; and 24 to the aggregation, du
 **The own kernels lost.** SHA-256 ran at 4.6 GB/s instead of 1.55, also for model hashes, and AES-CTR at 22.5 instead of 5.3. But a disagreement with the standard library would split a network, and some of
 the hosts of that run have no AVX-512. They are the only way that was found to get below the floor above.
 
-**The sample.** A leaf of the digest hashes the piece's fingerprint term and its first 64 nonzero blocks. The digest exists because a lab could forge another lab's public fingerprint, and so displace it as a duplicate.
-That now takes those blocks of every stripe, which are sealed. A lab that knows them can copy the update anyway. The term alone would not do, because holders read it in the frames.
+**The sample** hashed the piece's fingerprint term and its first 64 nonzero blocks. The digest exists because a lab could forge another lab's public fingerprint, and so displace it as a duplicate.
+The guess that those blocks are secret [was wrong](bugs/bug-value-digest-forged-from-predictable-blocks.md). A leaf now hashes two further sums of the fingerprint's pass, which cover every block and are never published.
 Verifying the digest only when two fingerprints are equal was not built: a holder may endorse one update before it knows the other.
 
 **One processor stays free of the aggregation.** Go polls the network only every 10 ms while all processors are busy. A loopback round trip beside the aggregation of 600 updates on 4 cores took 2.4 to 3.0 ms on average, and now

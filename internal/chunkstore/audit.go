@@ -90,11 +90,13 @@ func (r *Round) auditPieces(job *dispersal.Audit) []audit.Verdict {
 		if err == nil {
 			_, err = reader.ReadAt(piece, 0)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			job.Stripes &^= 1 << stripe
-		case fingerprint.ComputePiece(r.Layout, stripe, piece) != reader.getClaimedFingerprint(),
-			r.Layout.HasValueProof && update.ComputeValueDigest(r.Layout, stripe, piece, reader.getClaimedFingerprint()) != job.Header.ValueDigest:
+			continue
+		}
+		switch sums := fingerprint.ComputeSums(r.Layout, stripe, piece); {
+		case sums.GetTerm() != reader.getClaimedFingerprint(),
+			r.Layout.HasValueProof && update.ComputeValueDigest(r.Layout, stripe, piece, sums) != job.Header.ValueDigest:
 			refusal := &audit.Refusal{Reason: audit.ReasonMalformed, Stripe: stripe}
 			verdicts = append(verdicts, audit.Verdict{Header: job.Header, Refusal: refusal})
 		default:

@@ -40,9 +40,20 @@ func foldProduct(first, second uint64) uint64 {
 	return high ^ low
 }
 
-// ComputePiece returns the term of a plaintext piece, whose length is layout.GetPieceSize(stripe).
-func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
-	var sum uint64
+// Sums add up one 128-bit product per block of a piece: the exclusive or of its halves, and each half.
+// Only the low 48 bits of Folded are public. A lab that cannot predict every block cannot predict the others.
+type Sums struct{ Folded, High, Low uint64 }
+
+func (s Sums) addProduct(first, second uint64) Sums {
+	high, low := bits.Mul64(first, second)
+	return Sums{s.Folded + (high ^ low), s.High + high, s.Low + low}
+}
+
+// GetTerm returns the piece's term of the fingerprint.
+func (s Sums) GetTerm() Fingerprint { return truncateSum(s.Folded) }
+
+// ComputeSums takes a plaintext piece, whose length is layout.GetPieceSize(stripe).
+func ComputeSums(layout codec.Layout, stripe int, piece []byte) (sums Sums) {
 	var group codec.Group
 	position, stride := uint64(layout.GetGlobalBlock(stripe, 0))<<8, uint64(layout.GetGlobalBlock(0, 1))<<8
 	for index := range layout.GetBlockCount(stripe) {
@@ -51,31 +62,31 @@ func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
 		}
 		// The planes of a block with scale 0 do not affect its values.
 		if block := group.GetBlock(index); block.ScaleCode != 0 {
-			sum += foldProduct(
+			sums = sums.addProduct(
 				foldProduct(block.Plane0^0xa0761d6478bd642f, block.Plane1^0xe7037ed1a0b428db),
 				foldProduct(block.Plane2^0x8ebc6af09c88c6e3, (position|uint64(block.ScaleCode))^0x589965cc75374cc3))
 		}
 		position += stride
 	}
-	if sum == 0 {
-		sum = sumAveragedBlocks(layout, stripe, piece)
+	if sums.Folded == 0 {
+		return sumAveragedBlocks(layout, stripe, piece)
 	}
-	return truncateSum(sum)
+	return sums
 }
 
 // sumAveragedBlocks identifies a piece without trained values. In any other it would let a lab vary a replay at no cost.
-func sumAveragedBlocks(layout codec.Layout, stripe int, piece []byte) (sum uint64) {
+func sumAveragedBlocks(layout codec.Layout, stripe int, piece []byte) (sums Sums) {
 	cursor := layout.NewBlockCursor()
 	for index := range layout.GetBlockCount(stripe) {
 		if span := cursor.GetSpan(layout.GetGlobalBlock(stripe, index)); span.Kind == genesis.Averaged {
 			for position, value := range layout.DecodeRaw(piece, index, piece[layout.LocateExtension(stripe, index):]) {
 				if value != 0 {
-					sum += foldProduct(uint64(math.Float32bits(value))^0xa0761d6478bd642f, uint64(codec.RawBlockSize*layout.GetGlobalBlock(stripe, index)+position)^0x589965cc75374cc3)
+					sums = sums.addProduct(uint64(math.Float32bits(value))^0xa0761d6478bd642f, uint64(codec.RawBlockSize*layout.GetGlobalBlock(stripe, index)+position)^0x589965cc75374cc3)
 				}
 			}
 		}
 	}
-	return sum
+	return sums
 }
 
 // Sum returns the fingerprint of an update from the terms of all its pieces.

@@ -25,7 +25,7 @@ func computeUpdate(t *testing.T, values []float32, stripeCount int) Fingerprint 
 	}
 	var terms []Fingerprint
 	for stripe, piece := range pieces {
-		terms = append(terms, ComputePiece(layout, stripe, piece))
+		terms = append(terms, ComputeSums(layout, stripe, piece).GetTerm())
 	}
 	return Sum(terms)
 }
@@ -54,7 +54,7 @@ func TestWidthDoesNotChangeTheFingerprint(t *testing.T) {
 		for index := range wide.GetBlockCount(0) {
 			wide.SetBlock(replayed, index, narrow.GetBlock(pieces[0], index))
 		}
-		if actual, expected := ComputePiece(wide, 0, replayed), ComputePiece(narrow, 0, pieces[0]); actual != expected || actual == (Fingerprint{}) {
+		if actual, expected := ComputeSums(wide, 0, replayed).GetTerm(), ComputeSums(narrow, 0, pieces[0]).GetTerm(); actual != expected || actual == (Fingerprint{}) {
 			t.Errorf("fingerprint is %x at width %d, and %x for the same values at width 3", expected, narrow.Width, actual)
 		}
 	}
@@ -79,11 +79,11 @@ func TestEveryBlockAndItsPositionChangeTheFingerprint(t *testing.T) {
 	}
 }
 
-func BenchmarkComputePiece(b *testing.B) {
+func BenchmarkComputeSums(b *testing.B) {
 	layout := codec.NewVectorLayout(625_000, 1)
 	pieces, _ := layout.Encode(generateValues(layout.GetParameterCount()))
 	b.SetBytes(int64(len(pieces[0])))
 	for b.Loop() {
-		ComputePiece(layout, 0, pieces[0])
+		ComputeSums(layout, 0, pieces[0]).GetTerm()
 	}
 }

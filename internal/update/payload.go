@@ -32,8 +32,8 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 	}
 	origin := f.GetOrigin(participant)
 	cipher, commitment := NewCipher(origin, key), origin.CommitToKey(key)
-	terms := computeTerms(f.Layout, pieces)
-	values := buildValueTree(f.Layout, pieces, terms)
+	sums := computePieceSums(f.Layout, pieces)
+	values := buildValueTree(f.Layout, sums)
 	frames := make([]Frame, f.SegmentCount)
 	// Node i has the children 2i and 2i+1. The leaves beyond the last segment are zero.
 	firstLeaf := 1 << f.getProofLength()
@@ -44,7 +44,8 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 		binary.BigEndian.PutUint32(frame, uint32(participant))
 		binary.BigEndian.PutUint32(frame[indexOffset:], uint32(index))
 		if index%f.GetSegmentsPerPiece() == 0 {
-			copy(frame[termOffset:], terms[stripe][:])
+			term := sums[stripe].GetTerm()
+			copy(frame[termOffset:], term[:])
 		}
 		copy(frame[commitmentOffset:], commitment[:])
 		plaintext := pieces[stripe][start:end]

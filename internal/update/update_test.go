@@ -55,7 +55,7 @@ func TestSealedSegmentsVerifyAndDecrypt(t *testing.T) {
 			}
 		}
 		for stripe, piece := range pieces {
-			terms = append(terms, fingerprint.ComputePiece(format.Layout, stripe, piece))
+			terms = append(terms, fingerprint.ComputeSums(format.Layout, stripe, piece).GetTerm())
 		}
 		if fingerprint.Sum(terms) != fingerprint.FromPayloadHash(payload.PayloadHash) {
 			t.Errorf("%v: the payload hash does not end with the fingerprint", size)

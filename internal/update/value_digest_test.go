@@ -1,8 +1,8 @@
 package update
 
 import (
-	"bytes"
 	"encoding/hex"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -21,19 +21,19 @@ func newProofLayout(stripeCount int) (layout codec.Layout, zeroPieces [][]byte) 
 }
 
 func computeDigest(layout codec.Layout, stripe int, piece []byte) certificate.ValueDigest {
-	return ComputeValueDigest(layout, stripe, piece, fingerprint.ComputePiece(layout, stripe, piece))
+	return ComputeValueDigest(layout, stripe, piece, fingerprint.ComputeSums(layout, stripe, piece))
 }
 
 func TestValueDigestDependsOnlyOnTheValues(t *testing.T) {
 	layout, pieces := newProofLayout(3)
 	layout.SetBlock(pieces[0], 0, codec.Block{Plane0: 7})
 	layout.WriteTrailer(0, pieces[0], codec.Trailer{StepCount: 5})
-	if digest := buildValueTree(layout, pieces, computeTerms(layout, pieces))[1]; digest != (certificate.ValueDigest{}) {
+	if digest := buildValueTree(layout, computePieceSums(layout, pieces))[1]; digest != (certificate.ValueDigest{}) {
 		t.Errorf("a zero update has digest %x, expected zero", digest)
 	}
 	// The expected value was computed from docs/protocol.md with Python's hashlib.
 	layout.SetBlock(pieces[2], 1, codec.Block{ScaleCode: 9, Plane0: 1, Plane1: 2, Plane2: 3})
-	if digest, expected := buildValueTree(layout, pieces, computeTerms(layout, pieces))[1], "3307e3f425496f22bc07f61256806be6"; hex.EncodeToString(digest[:]) != expected {
+	if digest, expected := buildValueTree(layout, computePieceSums(layout, pieces))[1], "6233984c524508a481823e41b2dd681f"; hex.EncodeToString(digest[:]) != expected {
 		t.Errorf("the digest is %x, expected %s", digest, expected)
 	}
 }
@@ -79,7 +79,7 @@ func TestPiecesOfATreeWithANonzeroPaddingLeafGiveNoCommonDigest(t *testing.T) {
 		layout.SetBlock(pieces[0], 0, codec.Block{ScaleCode: 9})
 		firstLeaf := 1 << layout.GetValueProofLength()
 		for paddingIndex := stripeCount; paddingIndex < firstLeaf; paddingIndex++ {
-			tree := buildValueTree(layout, pieces, computeTerms(layout, pieces))
+			tree := buildValueTree(layout, computePieceSums(layout, pieces))
 			tree[firstLeaf+paddingIndex] = certificate.ValueDigest{1}
 			for node := firstLeaf - 1; node > 0; node-- {
 				tree[node] = hashValueChildren(tree[2*node], tree[2*node+1])
@@ -98,12 +98,62 @@ func TestPiecesOfATreeWithANonzeroPaddingLeafGiveNoCommonDigest(t *testing.T) {
 	}
 }
 
-func TestValueDigestCoversTheBlocksAfterItsRecords(t *testing.T) {
-	layout := codec.NewVectorLayout(2*maxRecordCount*codec.BlockSize, 1)
+// forgeFingerprint fills the last four blocks of piece, which are zero, so that it has target. It uses Wagner's algorithm.
+func forgeFingerprint(layout codec.Layout, piece []byte, target fingerprint.Fingerprint) (isForged bool) {
+	const candidateCount, mask = 1 << 17, 1<<(8*fingerprint.Size) - 1
+	first := layout.GetBlockCount(0) - 4
+	makeBlock := func(candidate uint64) codec.Block { return codec.Block{ScaleCode: 9, Plane2: candidate} }
+	// listPairs returns candidates for blocks index and index+1, by the sum of their terms, whose low bits are those of expectedSum.
+	listPairs := func(index int, expectedSum uint64) map[uint64][2]uint64 {
+		computeTerm := func(index int, candidate uint64) uint64 {
+			scratch := make([]byte, len(piece))
+			layout.SetBlock(scratch, index, makeBlock(candidate))
+			return fingerprint.ComputeSums(layout, 0, scratch).GetTerm().Uint64()
+		}
+		byLowBits, pairs := map[uint16]uint64{}, map[uint64][2]uint64{}
+		for candidate := range uint64(candidateCount) {
+			byLowBits[uint16(computeTerm(index, candidate))] = candidate
+		}
+		for candidate := range uint64(candidateCount) {
+			term := computeTerm(index+1, candidate)
+			if other, found := byLowBits[uint16(expectedSum-term)]; found {
+				pairs[(term+computeTerm(index, other))&mask] = [2]uint64{other, candidate}
+			}
+		}
+		return pairs
+	}
+	remainder := target.Uint64() - fingerprint.ComputeSums(layout, 0, piece).GetTerm().Uint64()
+	firstPairs := listPairs(first, remainder)
+	for sum, last := range listPairs(first+2, 0) {
+		if pair, found := firstPairs[(remainder-sum)&mask]; found {
+			for offset, candidate := range append(pair[:], last[:]...) {
+				layout.SetBlock(piece, first+offset, makeBlock(candidate))
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// Weight decay gives every lab the same values in the embedding rows of unused tokens, and the fingerprint is public.
+// See journal/bugs/bug-value-digest-forged-from-predictable-blocks.md.
+func TestFingerprintAndPredictableBlocksDoNotGiveTheValueDigest(t *testing.T) {
+	const blockCount, predictableCount = 72, 67
+	layout := codec.NewVectorLayout(blockCount*codec.BlockSize, 1)
 	layout.HasValueProof = true
-	piece := bytes.Repeat([]byte{9}, layout.GetPieceSize(0))
-	digest := computeDigest(layout, 0, piece)
-	if layout.SetBlock(piece, 2*maxRecordCount-1, codec.Block{ScaleCode: 9}); computeDigest(layout, 0, piece) == digest {
-		t.Errorf("the digest is still %x after a change of the last block", digest)
+	honest, forged := make([]byte, layout.GetPieceSize(0)), make([]byte, layout.GetPieceSize(0))
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range blockCount {
+		block := codec.Block{ScaleCode: 9, Plane0: random.Uint64(), Plane1: random.Uint64(), Plane2: random.Uint64()}
+		if layout.SetBlock(honest, index, block); index < predictableCount {
+			layout.SetBlock(forged, index, block)
+		}
+	}
+	target := fingerprint.ComputeSums(layout, 0, honest).GetTerm()
+	if !forgeFingerprint(layout, forged, target) || fingerprint.ComputeSums(layout, 0, forged).GetTerm() != target {
+		t.Fatalf("found no piece with fingerprint %x", target)
+	}
+	if digest := computeDigest(layout, 0, forged); digest == computeDigest(layout, 0, honest) {
+		t.Errorf("the forged piece has the honest digest %x", digest)
 	}
 }
