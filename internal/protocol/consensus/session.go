@@ -14,8 +14,8 @@ import (
 const (
 	// KeptRegistrationCount covers a caller's own registration and the greatest other one.
 	KeptRegistrationCount = 2
-	// maxRegistrationRecords bounds the WAL records, and so the fsyncs, that one lab can cause in a round.
-	maxRegistrationRecords = 8
+	// MaxRegistrationRecords bounds the WAL records, and so the fsyncs, that one lab can cause in a round.
+	MaxRegistrationRecords = 8
 )
 
 // labRegistrations holds the greatest known registrations of one lab, in descending order.
@@ -32,7 +32,7 @@ func (r *Round) AddRegistration(now time.Duration, registration certificate.Regi
 	if r.beginInput(now); registration.Round != r.options.Round || !r.config.IsActive(registration.Participant) {
 		return fmt.Errorf("round %d takes no registration of participant %d for round %d", r.options.Round, registration.Participant, registration.Round)
 	}
-	if lab := r.outbox.addRegistration(registration); len(lab.recorded) < maxRegistrationRecords && !slices.Contains(lab.recorded, registration) {
+	if lab := r.outbox.addRegistration(registration); len(lab.recorded) < MaxRegistrationRecords && !slices.Contains(lab.recorded, registration) {
 		lab.recorded = append(lab.recorded, registration)
 		r.appendRecord(registration.Append([]byte{recordRegistration}))
 		r.ready.MustSync = true
@@ -40,13 +40,19 @@ func (r *Round) AddRegistration(now time.Duration, registration certificate.Regi
 	return nil
 }
 
-// ListRegistrations returns the greatest known registrations of participant, in descending order.
+// ListRegistrations returns the greatest known registrations of participant and the first ones of AddRegistration, in descending
+// order. Two restarts of one directory would otherwise hide a process that has already resumed the round from its copy.
 func (r *Round) ListRegistrations(participant genesis.Participant) []certificate.Registration {
-	if lab := r.outbox.registrations[participant]; lab != nil {
-		return lab.greatest
+	lab := r.outbox.registrations[participant]
+	if lab == nil {
+		return nil
 	}
-	return nil
+	known := slices.Concat(lab.greatest, lab.recorded)
+	slices.SortFunc(known, compareDescending)
+	return slices.Compact(known)
 }
+
+func compareDescending(first, second certificate.Registration) int { return second.Compare(first) }
 
 func (o *outbox) addRegistration(registration certificate.Registration) *labRegistrations {
 	lab, slot := o.registrations[registration.Participant], lattice.Slot(registration.Participant)
@@ -56,7 +62,7 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 			o.registered.Add(o.graph.Space.GetSessionSlot(registration.Participant))
 		}
 	}
-	index, isKnown := slices.BinarySearchFunc(lab.greatest, registration, func(a, b certificate.Registration) int { return b.Compare(a) })
+	index, isKnown := slices.BinarySearchFunc(lab.greatest, registration, compareDescending)
 	if !isKnown {
 		lab.greatest = slices.Insert(lab.greatest, index, registration)[:min(len(lab.greatest)+1, KeptRegistrationCount)]
 	}

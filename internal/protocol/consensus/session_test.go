@@ -45,7 +45,14 @@ func TestRegistrationsOfOneLabCostBoundedRecordsAndEvents(t *testing.T) {
 	}
 	// The other events carry tickets.
 	eventCount := len(c.nodes[0].graph.GetEvents())
-	if count := len(c.nodes[0].records) - initialCount - eventCount; count > maxRegistrationRecords || eventCount > 1+len(c.nodes) {
+	if count := len(c.nodes[0].records) - initialCount - eventCount; count > MaxRegistrationRecords || eventCount > 1+len(c.nodes) {
 		t.Errorf("200 registrations have caused %d records and %d events", count, eventCount)
+	}
+	var generations []uint32
+	for _, registration := range c.nodes[0].ListRegistrations(4) {
+		generations = append(generations, registration.Generation)
+	}
+	if expected := []uint32{199, 198, 7, 6, 5, 4, 3, 2, 1, 0}; !slices.Equal(generations, expected) {
+		t.Errorf("the node lists the generations %v, expected %v", generations, expected)
 	}
 }

@@ -999,7 +999,7 @@ type RegistrationReply struct {
 	IsVoting bool `protobuf:"varint,1,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	// The callee's key has signed no model.
 	IsModelUnsigned bool `protobuf:"varint,2,opt,name=is_model_unsigned,json=isModelUnsigned,proto3" json:"is_model_unsigned,omitempty"`
-	// The greatest registrations, the header and the newest event claim of the caller's key.
+	// The greatest and the first registrations, the header and the newest event claim of the caller's key.
 	CallerRegistrations [][]byte `protobuf:"bytes,3,rep,name=caller_registrations,json=callerRegistrations,proto3" json:"caller_registrations,omitempty"`
 	CallerHeader        []byte   `protobuf:"bytes,4,opt,name=caller_header,json=callerHeader,proto3" json:"caller_header,omitempty"`
 	CallerEvent         []byte   `protobuf:"bytes,5,opt,name=caller_event,json=callerEvent,proto3" json:"caller_event,omitempty"`

@@ -65,14 +65,17 @@ func (d *peerDAG) AddRegistration(_ time.Duration, registration certificate.Regi
 	if registration.Round != d.round {
 		return errors.New("another round is open")
 	}
-	d.registrations = append(d.registrations, registration)
-	slices.SortFunc(d.registrations, func(a, b certificate.Registration) int { return b.Compare(a) })
-	d.registrations = slices.Compact(d.registrations)
+	if !slices.Contains(d.registrations, registration) {
+		d.registrations = append(d.registrations, registration)
+	}
 	return nil
 }
 
 func (d *peerDAG) ListRegistrations(genesis.Participant) []certificate.Registration {
-	return d.registrations[:min(len(d.registrations), consensus.KeptRegistrationCount)]
+	sorted := slices.SortedFunc(slices.Values(d.registrations), func(a, b certificate.Registration) int { return b.Compare(a) })
+	return slices.DeleteFunc(slices.Clone(sorted), func(r certificate.Registration) bool {
+		return slices.Index(sorted, r) >= consensus.KeptRegistrationCount && slices.Index(d.registrations, r) >= consensus.MaxRegistrationRecords
+	})
 }
 
 type process struct {

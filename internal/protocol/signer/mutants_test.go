@@ -22,6 +22,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"outranked registration is kept", "registration.go", "other.Compare(r.Registration) > 0", "false"},
 		{"unsigned registration", "registration.go", " || other.Verify(s.head.Config) != nil", ""},
 		{"other processes are ignored", "registration.go", "!slices.Contains(s.record.Sessions, other.Session)", "false"},
+		{"own registrations hide another process", "registration.go", " && !isKnown && ", " && (isKnown || true) && "},
 		{"a quorum clears the uncertainty", "registration.go", "case r.replyCount == r.otherCount", "case true"},
 		{"fewer than a quorum deny the model", "registration.go", "unsignedModelCount >= quorum", "unsignedModelCount >= quorum-1"},
 		{"a copy keeps the lock", "registration.go", "record.LockID = \"\"", "record.LockID = s.options.LockID"},

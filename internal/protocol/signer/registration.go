@@ -75,11 +75,11 @@ func (s *Signer) signRegistration(round uint64) {
 	r.signedCount++
 }
 
-// addSession keeps the oldest two, which include the one that a stalled round names.
+// addSession keeps the oldest half, which includes the one that a stalled round names, and the first ones that replies list.
 func (s *Signer) addSession(session certificate.Session) {
 	if sessions := s.record.Sessions; !slices.Contains(sessions, session) {
 		if sessions = append(slices.Clone(sessions), session); len(sessions) > maxSessions {
-			sessions = slices.Delete(sessions, 2, 3)
+			sessions = slices.Delete(sessions, maxSessions/2, maxSessions/2+1)
 		}
 		s.record.Sessions, s.isRecordChanged = sessions, true
 	}
@@ -107,16 +107,26 @@ func (s *Signer) startQuery() {
 			if reply.GetRegistration() == nil || r.Round != s.head.CertifiedRound+1 {
 				return false
 			}
-			for index, data := range reply.Registration.CallerRegistrations {
-				if other, err := certificate.Decode(data, certificate.ReadRegistration); err == nil && index < consensus.KeptRegistrationCount {
-					s.checkOwnRegistration(peer, other)
-				}
+			for _, other := range s.selectUnknownRegistrations(reply.Registration.CallerRegistrations) {
+				s.checkOwnRegistration(peer, other)
 			}
 			s.checkOwnMessages(reply.Registration.CallerHeader, reply.Registration.CallerEvent)
 			s.countReply(reply.Registration)
 			return true
 		},
 	})
+}
+
+// selectUnknownRegistrations decodes the first ones of a reply that no process of this directory has signed.
+func (s *Signer) selectUnknownRegistrations(encoded [][]byte) (unknown []certificate.Registration) {
+	for _, data := range encoded {
+		other, err := certificate.Decode(data, certificate.ReadRegistration)
+		isKnown := slices.Contains(s.record.Sessions, other.Session) && other.Compare(s.registration.Registration) <= 0
+		if err == nil && other.NamesSession() && !isKnown && len(unknown) < consensus.KeptRegistrationCount {
+			unknown = append(unknown, other)
+		}
+	}
+	return unknown
 }
 
 // checkOwnRegistration takes one that peer holds of this node's key. Two quorums share an honest node, so

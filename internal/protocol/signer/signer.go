@@ -29,7 +29,7 @@ import (
 var ErrKeyInUse = errors.New("another process is running with this key")
 
 // MaxMessageBytes bounds a message, call or reply on machine.ChannelSigner.
-const MaxMessageBytes = 1 << 10
+const MaxMessageBytes = 2 << 10
 
 // state is the phase of a process. It returns to stateCheckingKey only before its first registration.
 type state uint8

@@ -439,3 +439,27 @@ func TestPrunedWALStartsNoRecovery(t *testing.T) {
 		t.Error("the signer recovers because a WAL that it has pruned is empty")
 	}
 }
+
+// The copy registers first. Each start of the original raises the generation, and ends before it has a reply.
+// See journal/bugs/bug-restarts-hide-a-registration.md.
+func TestRestartsDoNotHideTheRegistrationOfACopy(t *testing.T) {
+	for restartCount := range 12 {
+		c := newCluster(t, 4, 3)
+		record := c.newFirstRecord()
+		c.startProcess(record).requirePermissions(PermitHeader)
+		for range restartCount {
+			p := New(c.Now(), Options{Key: c.Keys[0], Head: c.head, Record: record, Random: c.random})
+			p.state, p.keyCheck.config = stateRunning, c.Config
+			p.Follow(c.Now(), c.head, catchup.StateCurrent)
+			for _, call := range p.Ready().Calls {
+				if _, err := c.peers[call.Peer].ServeCall(c.Now(), 0, call.Request); err != nil {
+					t.Fatal(err)
+				}
+			}
+			record = p.Close()
+		}
+		if permission := c.startProcess(record).GetPermission(); permission != PermitNothing {
+			t.Errorf("the original has permission %d after %d restarts, expected none while its copy may sign", permission, restartCount)
+		}
+	}
+}
