@@ -14,7 +14,7 @@ An update counts only if its seal key is revealed at the closing. So a node that
 | Hand it to named full nodes with every update | Also survives a kill, but shows them every update instead of the last one (not built) |
 | **Hand it to named full nodes at the stop** | One call and one fsync per delegate |
 
-The node exits once one delegate has the key on its disk, and neighbours have announced the whole payload for twice the chunk timeout. In that time a holder that gets no chunk from a first receiver asks the lab.
+The node exits once all delegates have the key on their disks, or one after 3 s, and neighbours have announced the whole payload for twice the chunk timeout. In that time a holder that gets no chunk from a first receiver asks the lab.
 After it, a receiver that withholds or loses the only copy of a piece loses the update. Without a reply from a delegate the node waits for the closing, as before.
 
 ## Results

@@ -60,6 +60,20 @@ func TestStoppedNodeWithADelegateKeepsItsUpdate(t *testing.T) {
 	}
 }
 
+// The upload is complete long before the stop, and the second delegate is slower than the first, which then fails.
+// See journal/bugs/bug-stop-waits-for-one-delegate.md.
+func TestStoppedNodeHandsItsKeyToEveryReachableDelegate(t *testing.T) {
+	nodetest.Run(t, delegationOptions, func(t *testing.T, w *nodetest.Network) {
+		stopping := startDelegatingLab(w, 7, 1, 3)
+		time.Sleep(10 * time.Second)
+		time.AfterFunc(time.Second, w.Partition(w.Labs[3]))
+		w.Require(stopping.Drain(w.Context))
+		stopping.Stop()
+		w.Labs[1].Kill()
+		requireAccepted(t, w, 2, stopping)
+	})
+}
+
 func TestOnlyDelegatesOfAStoppingNodeHaveItsKeyBeforeTheClosing(t *testing.T) {
 	nodetest.Run(t, delegationOptions, func(t *testing.T, w *nodetest.Network) {
 		stopping := startDelegatingLab(w, 7, 1)

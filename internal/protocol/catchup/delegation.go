@@ -30,6 +30,7 @@ func (m *Machine) DelegateKey(now time.Duration, delegation Delegation, delegate
 		return
 	}
 	m.advance(now)
+	m.round.delegationEnd = now + 2*m.timing.SlowCallAge
 	submission := &nodepb.HeaderSubmission{Headers: [][]byte{delegation.Header.Append(nil)}, Reveal: delegation.Reveal[:]}
 	request := nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Headers{Headers: submission}})
 	m.round.delegation = m.queries.Start(&query{
@@ -38,9 +39,10 @@ func (m *Machine) DelegateKey(now time.Duration, delegation Delegation, delegate
 	})
 }
 
-// HasDelegatedKey reports whether a delegate has stored the own key of the open round.
+// HasDelegatedKey reports whether all delegates have stored the own key of the open round, or one has and the others are overdue.
 func (m *Machine) HasDelegatedKey() bool {
-	return m.round.delegation != nil && m.round.delegation.GetAcceptedCount() > 0
+	q := m.round.delegation
+	return q != nil && q.GetAcceptedCount() > 0 && (!q.IsActive() || m.now >= m.round.delegationEnd)
 }
 
 // readSubmission verifies the headers, and the reveal if there is one.

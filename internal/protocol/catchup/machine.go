@@ -86,6 +86,8 @@ type openRound struct {
 	signatureTimeout machine.Deadline
 	delivery
 	delegation *query
+	// delegationEnd is when one delegate that has the key suffices.
+	delegationEnd time.Duration
 	// isChangeExpected says that the DAG has decided an amendment.
 	isChangeExpected bool
 }
