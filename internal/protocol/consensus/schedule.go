@@ -55,8 +55,8 @@ type schedule struct {
 
 	// trainers holds the eligible participants that have weight. No other one can have a header.
 	trainers lattice.Bits
-	// absent holds those whose absence notice an event has carried.
-	absent lattice.Bits
+	// absent holds those whose absence notice an event has carried, and returned those that have withdrawn theirs.
+	absent, returned lattice.Bits
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
 	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
@@ -80,7 +80,7 @@ func newSchedule(state *roundState) *schedule {
 	}
 	return &schedule{
 		roundState: state,
-		trainers:   trainers, absent: space.NewBits(), timely: space.NewBits(), fetchable: space.NewBits(),
+		trainers:   trainers, absent: space.NewBits(), returned: space.NewBits(), timely: space.NewBits(), fetchable: space.NewBits(),
 		abandoned:    space.NewBits(),
 		verdictsAt:   make([]time.Duration, len(state.config.FullNodes)),
 		seenByCounts: make([]int, len(state.config.Members)),
@@ -230,7 +230,7 @@ func (r *Round) checkTimers(deadlineDelay time.Duration) {
 }
 
 func (r *Round) updateSchedule() {
-	if !r.schedule.hasMarkedDeadline && r.schedule.hasAllHeaders() {
+	if !r.schedule.hasMarkedDeadline && r.schedule.hasAllHeaders() && !r.schedule.awaitsReturnedLab() {
 		r.schedule.markDeadline()
 	}
 	if r.schedule.deadlineCount >= r.config.Quorum() && r.hasTime && !r.schedule.closedAt.IsSet() {
@@ -275,6 +275,11 @@ func (r *Round) HasAllHeaders() bool { return r.schedule.hasAllHeaders() }
 func (s *schedule) hasAllHeaders() bool {
 	awaited := s.trainers.Without(s.graph.GetKnown().AtLeast(lattice.Accept))
 	return awaited.IsSubset(s.absent) && awaited.Count() < s.trainers.Count()
+}
+
+// awaitsReturnedLab is no part of hasAllHeaders, because a withdrawal at the closing would then shorten the grace period of some nodes.
+func (s *schedule) awaitsReturnedLab() bool {
+	return !s.trainers.Intersect(s.returned).IsSubset(s.graph.GetKnown().AtLeast(lattice.Accept))
 }
 
 // hasPendingHeader reports whether an unresolved header that some deadline event sees can still become timely.

@@ -66,6 +66,11 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 	if !isKnown {
 		lab.greatest = slices.Insert(lab.greatest, index, registration)[:min(len(lab.greatest)+1, KeptRegistrationCount)]
 	}
+	// A process that the round already names registers only to withdraw its absence.
+	if registration.NamesSession() && registration.Session == o.options.Sessions.Get(registration.Participant) && !o.schedule.returned.Has(slot) {
+		o.schedule.returned.Add(slot)
+		lab.copyAt = o.now + o.getCopyDelay(slot)
+	}
 	return lab
 }
 
@@ -75,6 +80,9 @@ func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.R
 	slots := o.registered
 	if !isDeadlineOrCut {
 		slots = slots.Without(o.followedView.AtLeast(lattice.Accept))
+		for slot := range o.schedule.returned.All() {
+			slots.Add(o.graph.Space.GetSessionSlot(genesis.Participant(slot)))
+		}
 	}
 	for slot := range slots.All() {
 		lab := o.registrations[genesis.Participant(slot-o.graph.Space.GetSessionSlot(0))]

@@ -17,10 +17,11 @@ func (g *Graph) FindRegistration(view *lattice.Vector, participant genesis.Parti
 }
 
 // MayCarry reports whether an event may add registration to view. Only a deadline event or a cut replaces a lesser
-// one, which bounds those of a chain to three per participant.
+// one, unless a session replaces the least absence. That bounds those of a chain to four per participant.
 func (g *Graph) MayCarry(view *lattice.Vector, registration certificate.Registration, isDeadlineOrCut bool) bool {
 	seen, isSeen := g.FindRegistration(view, registration.Participant)
-	return !isSeen || isDeadlineOrCut && registration.Compare(seen) > 0
+	isWithdrawal := registration.NamesSession() && seen.Compare(certificate.NewAbsence(registration.Participant, registration.Round)) == 0
+	return !isSeen || (isDeadlineOrCut || isWithdrawal) && registration.Compare(seen) > 0
 }
 
 func (g *Graph) registerSession(registration certificate.Registration) lattice.Value {

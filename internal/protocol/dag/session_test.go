@@ -12,6 +12,20 @@ func newRegistration(participant genesis.Participant, round uint64, generation u
 	return registration.Sign(network.Config.NetworkID, network.Keys[participant])
 }
 
+func TestOnlyASessionReplacesAnAbsenceInAnOrdinaryEvent(t *testing.T) {
+	for _, session := range []certificate.Session{0, 1} {
+		source, receiver := newTestNode(t), newTestNode(t)
+		absence := certificate.NewAbsence(7, 2).Sign(network.Config.NetworkID, network.Keys[7])
+		next := certificate.Registration{Participant: 7, Round: 2, Generation: 2, Session: session}.Sign(network.Config.NetworkID, network.Keys[7])
+		carrier := source.create(Draft{Body: Body{Registrations: []certificate.Registration{absence}}})
+		receiver.receiveEvents(0, carrier)
+		receiver.receive(0, source.sign(Draft{SelfParent: carrier, Body: Body{Registrations: []certificate.Registration{next}}}))
+		if count, expected := len(receiver.GetEvents()), 1+int(session); count != expected {
+			t.Errorf("session %d: the receiver has %d events, expected %d", session, count, expected)
+		}
+	}
+}
+
 func TestValidityOfRegistrations(t *testing.T) {
 	source, forged, stranger := newTestNode(t), newRegistration(7, 2, 2), newRegistration(7, 2, 2)
 	forged.Signature[0]++

@@ -51,7 +51,9 @@ func (s *Signer) updateRegistration() {
 	}
 	isDue := r.Round != round || r.Session != session || r.isOutranked && r.signedCount < maxRegistrationsPerRound
 	isRunning := s.state == stateRunning && s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
-	if isDue && isRunning && round == s.currentThrough && s.head.Sessions.Get(s.role.Self) != session &&
+	// A process that opens a round after all withdraws its absence, or the round could close before it publishes.
+	isNeeded := s.head.Sessions.Get(s.role.Self) != session || s.absence.round == round && s.rounds.open.Number == round
+	if isDue && isRunning && round == s.currentThrough && isNeeded &&
 		!s.keyCheck.query.IsActive() && (s.options.ConfirmStart == nil || s.options.ConfirmStart()) {
 		s.signRegistration(round)
 		s.startQuery()
@@ -93,7 +95,7 @@ func (s *Signer) startQuery() {
 	r.tally = tally{requiredCount: s.role.GetQuorumSize(), otherCount: len(s.head.Config.FullNodes) - (s.head.Config.Quorum() - s.role.GetQuorumSize())}
 	peers, target := s.role.OrderPeers(), r.requiredCount
 	switch {
-	case !s.hasSession(r.Round, named):
+	case !s.hasSession(r.Round, named) || named == r.Session:
 		peers, target = s.role.ShufflePeers(s.options.Random), s.role.GetSampleSize()
 	case s.isFounding():
 		r.requiredCount, target = s.role.GetSampleSize(), s.role.GetSampleSize()

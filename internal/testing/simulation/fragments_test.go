@@ -1,6 +1,9 @@
 package simulation
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // An update of 70 MB takes 5.1 s, and the aggregate of 133 MB 4.3 s. The early table of rounds 2 and 3 is wrong, and in
 // round 4 a full node announces wrong results.
@@ -79,5 +82,26 @@ func TestJoinerResumesItsDownloadAndIsNotAwaited(t *testing.T) {
 	// The power loss ends the recovery from the first fault.
 	if seconds := *report.Faults[0].RecoverySeconds + *report.Faults[1].RecoverySeconds; seconds > 185 {
 		t.Errorf("the lab has its model after %.0f s, expected at most 185 s", seconds)
+	}
+}
+
+// The partition makes the download seem to need over a period, but it ends a minute before the deadline of round 2.
+// See journal/bugs/bug-absence-closes-a-round-on-its-lab.md.
+func TestJoinerThatFinishesEarlyWithdrawsItsAbsence(t *testing.T) {
+	for _, fullNodeCount := range []int{4, 22} {
+		requireNoViolation(t, fmt.Sprintf(`
+			labs = %[1]d
+			full_nodes = %[2]d
+			rounds = 2
+			genesis = {round_period = "2m", fragment_count = 2, update_bits = 1, result_bits = 2}
+			model = {parameters = 500_000_000, trainer = "synthetic"}
+			host = [{nodes = "full", weight = 0}]
+			link = [{round_trip = "20ms", upload_mbit = 1000, download_mbit = 1000}]
+			publish = [{median = "90s"}, {nodes = "%[2]d", before_deadline = "10s", median = "0s"}, {nodes = "full", skip = true}]
+			fault = [
+			  {kind = "kill", nodes = "%[2]d", round = 1, offset = "104s", duration = "1s", disk = "empty"},
+			  {kind = "partition", nodes = "%[2]d", round = 1, offset = "111s", duration = "40s"},
+			]
+			expect = [{nodes = "%[2]d", rounds = "2", outcome = "accept"}]`, fullNodeCount+3, fullNodeCount))
 	}
 }
