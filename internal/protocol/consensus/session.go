@@ -74,10 +74,10 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 	return lab
 }
 
-// listDueRegistrations returns those that the next own event carries: a deadline event or a cut all that it would not
-// see, and any other event those whose turn has come.
+// listDueRegistrations returns those that the next own event carries: all that it would not see, if it is a deadline event
+// or a cut, or if the turn of one has come. Each would otherwise take an event of its own.
 func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.Registration) {
-	slots := o.registered
+	slots, isDue := o.registered, isDeadlineOrCut
 	if !isDeadlineOrCut {
 		slots = slots.Without(o.followedView.AtLeast(lattice.Accept))
 		for slot := range o.schedule.returned.All() {
@@ -86,9 +86,12 @@ func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.R
 	}
 	for slot := range slots.All() {
 		lab := o.registrations[genesis.Participant(slot-o.graph.Space.GetSessionSlot(0))]
-		if o.graph.MayCarry(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut) && (isDeadlineOrCut || o.checkOrArmTimer(lab.copyAt)) {
-			due = append(due, lab.greatest[0])
+		if o.graph.MayCarry(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut) {
+			due, isDue = append(due, lab.greatest[0]), isDue || o.checkOrArmTimer(lab.copyAt)
 		}
+	}
+	if !isDue {
+		return nil
 	}
 	return due
 }
