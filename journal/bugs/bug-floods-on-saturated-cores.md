@@ -84,3 +84,18 @@ These are the sync times of the final code with 150 real nodes on 8 cores of a q
 The other three were not profiled on this machine. Most of their attackers' updates are still accepted in round 2, so they are not cut off. With about 50 nodes per core, one honest lab still did not publish in time.
 
 `TestFloodOnSaturatedCoresBreaksNoPromise` now passes. The further tests are `TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines`, `TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind` and `TestOffendersAreSuspendedInLaterRounds`.
+
+## The flood is not the cost
+
+In profiles of 60 real nodes on 2 cores, an honest node spent under a tenth of its time on the input of these three adversaries. It spent the rest as in any round, but fetched up to 1.75 times the payload.
+The simulator shows the same without a lack of CPU time. With 100 full nodes and `--scale 64`, one seed, round 2 takes:
+
+| No fault | f nodes killed in round 1 | `event_flood` | `fork_bomb` | `frame` |
+|---|---|---|---|---|
+| 5.6 s | 6.8 s | 9.5 s | 10.5 s | 15.5 s |
+
+A forger loses only the links on which it has forged, and does so at the peak. So each round has f holders that freeze then, and f half-delivered updates.
+**Not built:** suspending a node everywhere on its neighbours' word. Faulty nodes could do that to 7% of the honest ones, and can freeze at the peak without forging.
+
+[The latest run of 150 real nodes](../../docs/performance.md#floods) broke promise 4 in round 1 under `frame`, and did not finish that round under `fork_bomb`.
+`TestLaterRoundWithForgersTakesAtMostAFifthLonger` is expected to fail.

@@ -1,6 +1,6 @@
 # On saturated hosts, updates that are published just before the deadline are missing
 
-Status: open for one rare loss that was not traced; the tests pass
+Status: open for a lab whose host alone is saturated
 
 **Found by** a model-run test of [150 real processes](../every-adversary.md#150-real-processes).
 
@@ -49,3 +49,13 @@ the deadline, whatever the advice. That loss was not traced. The node may not ha
 
 **Tests.** `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and failed before. `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline` and `TestUndeliveredUpdateDoublesTheLeadUpToHalfAPeriod` cover the earlier changes.
 `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` has 42 real nodes per core, runs on request, and passes.
+
+## On separate machines
+
+600 real nodes at true size lost one update in each of two rounds. Both labs ignored the advice, on hosts that lacked CPU time. One signed its header 1.15 s before the median deadline, after about 1.5 s of encoding, and the other 0.12 s before it.
+
+In the simulator, a slow host's header took 1.05 to 1.15 s to its first neighbour, and about 0.15 s from there to f+1 nodes. It waited for the next tick, which first verifies the backlog.
+It now leaves in the step that signs its event (`TestOwnHeaderLeavesBeforeTheBacklogIsVerified`). The gain was not measured, and the real losses were not traced to that wait.
+
+**Rejected:** counting a header until the closing. Keys are revealed once a quorum has signed its deadline events, so only those events can prove that a header is older.
+`TestLabWhoseHostAloneIsSaturatedLosesNoTimelyUpdate` is expected to fail.
