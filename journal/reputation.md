@@ -173,6 +173,8 @@ The worst honest lab earned 99% in these runs, and 98% in four without attackers
 
 ## What is not solved
 
+[Reuse and inversion](reuse-and-inversion.md) have since replaced opposition, and [the scores are averaged](averaged-scores.md).
+
 - **The signature is public.** The sketches expose a forgery only if it hides strong opposition, so not at 1 bit. On a fixed ring, holders could keep each piece for one cycle, and compare it on the next unforeseeable sample.
 - **Poison in the same blocks of every stripe.** Every score is a mean over blocks, and the honest ones offset it. Only a rule per block would not be.
 - **Ascent where gradients are noisy.** A lab could average its effects over several rounds.

@@ -2,7 +2,8 @@
 
 Status: open
 
-The [exact audit](../reputation.md#the-audit) has no check for subtractions, so that of one lab is paid too. The case `subtraction` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
+[Reuse](../reuse-and-inversion.md#reuse) stops the credit of `oppose_mean` at a factor of 1. At 0.6 it pays under 10% with 10 labs, but 88% with 16 (one seed), and at 0.3 a subtraction of one lab is paid too.
+The case `subtraction of a mean` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
 
 **Found by** a model-run developer, on real nodes, in the runs for [another bug](bug-averaged-subtraction-paid.md), which describes the workload.
 
