@@ -76,7 +76,7 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 			}
 		}
 		unlikeness := min(max(c.measureInversion(lab), c.measureHiddenOpposition(lab), noise), maxUnlikeness)
-		a.putScore(lab, max(unlikeness, c.measureReplay(lab), c.measureCopy(index), c.measureReuse(lab)))
+		a.putScore(lab, max(unlikeness, c.measureReversal(lab), c.measureReplay(lab), c.measureCopy(index), c.measureReuse(lab)))
 		ratio, agreement := c.getChangeRatio(lab), lab.agreement/max(1-2*c.typical.peerDistance, 4*c.getNoise())
 		a.profiles[lab.participant] = profile{clamp(5*(1-ratio), 0, 1), clamp((0.5-agreement)/0.3, 0, 1) * clamp(5*(1.25-ratio), 0, 1)}
 	}
@@ -88,6 +88,12 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 func (c *comparison) measureInversion(lab *change) float64 {
 	inversion := -max(lab.response, lab.innovationResponse) / max(c.typical.response, c.getChanceResponse(lab))
 	return clamp(3*(inversion-0.2), -0.6, 1.5)
+}
+
+// measureReversal finds an update that opposes the lab's own earlier ones, where the typical lab follows its own. Those are a lab's
+// first flips, whose response is small while their baseline is honest.
+func (c *comparison) measureReversal(lab *change) float64 {
+	return min(min(2*min(c.typical.persistence, 0)-lab.persistence, 1-2*c.typical.distance)/(4*c.getNoise())-1.5, 1)
 }
 
 // getChanceResponse returns about four deviations of the response of a lab that has none. The noise of a tiny model has a low rank,

@@ -70,7 +70,13 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 		// isShared has all labs use getUpdate.
 		isPaid, isShared bool
 	}{
-		"sign flip":        {getUpdate: func(p updateParts) []float32 { return p.trainOn(-1, -0.6, -0.3, 1) }},
+		"sign flip": {getUpdate: func(p updateParts) []float32 { return p.trainOn(-1, -0.6, -0.3, 1) }},
+		"late sign flip": {getUpdate: func(p updateParts) []float32 {
+			if p.round < roundCount-3 {
+				return p.train()
+			}
+			return p.trainOn(-1, 0, -0.3, 1)
+		}},
 		"noise":            {getUpdate: func(p updateParts) []float32 { return p.noise }},
 		"rescaled replay":  {getUpdate: replayWith(1, 0.7, 0)},
 		"noisy replay":     {getUpdate: replayWith(1, 1, 0.1)},

@@ -34,6 +34,8 @@ type change struct {
 	difference, innovation, step combination
 	// distance is the share of the signs that differ from the previous update's.
 	distance float64
+	// persistence is the lowest cosine of current to the earlier ones.
+	persistence float64
 	// drift is the distance to the update of driftCycles ago or of the first round, as a multiple of distance. It is 0 without that update.
 	drift float64
 	// agreement and spread are the results of findMedianAndDeviation for the cosines of current to the peers'.
@@ -87,6 +89,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		}
 		baseline, cosines := lab.recent[1:], c.computeCosines(lab, lab)
 		lab.distance = c.computeDistance(signs, baseline[0], 1)
+		lab.persistence = slices.Min(cosines[0][1:len(lab.recent)])
 		coefficients, _ := c.fitSignature(signs, baseline)
 		lab.innovation = newResidual(coefficients, cosines)
 		lab.difference = newResidual(slices.Repeat([]float64{1 / float64(len(baseline))}, len(baseline)), cosines)
@@ -108,6 +111,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 	// Attackers lower the last four in the honest labs too, so their upper terciles are typical.
 	c.typical = change{
 		distance:       c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
+		persistence:    c.findQuantile(1, 2, func(lab *change) float64 { return lab.persistence }),
 		peerDistance:   c.findQuantile(1, 2, func(lab *change) float64 { return lab.peerDistance }),
 		spread:         c.findQuantile(1, 2, func(lab *change) float64 { return lab.spread }),
 		responseSpread: c.findQuantile(1, 2, func(lab *change) float64 { return lab.responseSpread }),
