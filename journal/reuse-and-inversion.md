@@ -37,8 +37,29 @@ The synthetic minority of the bug is, as a distribution, exactly the sign flip o
 | No evidence from inversion, noise or the sketches unless most labs respond alike | With noise of rank 1 in one large tensor, the old rule missed 97% in 7 of 8 seeds, and down to 35%. The test's seed had been the eighth. None of 5 misses it now |
 | The noise test also accepts a weak positive response | A synthetic minority with a fifth of the response earns at least 94% instead of 12%. Averaging two rounds instead gave 79% |
 | A lab that drifts steadily is no replay of itself | A slow lab alone with Russian changed 4.5% of its signs per cycle, and earned 50%. It earns 100% |
+| An update that opposes the lab's own earlier ones is evidence too | Flips that began after honest updates had little response for three rounds, so two scenarios paid them a round too long. They are unpaid from their third |
 
-The last row pays `sign_flip:steady=8` in one of two seeds, at 0.24 nats. The old rule refused that by chance: it paid `steady=4`, at 0.26 nats.
+The rule on drift pays `sign_flip:steady=8` in two of three seeds, at up to 0.24 nats. The old rule refused that by chance: it paid `steady=4`, at 0.26 nats.
+
+## Before and after
+
+The built-in model at 3 bits, 3 of 10 labs, 24 rounds from the start, and the seed 1503, which chose nothing. The second column includes [the averaged scores](averaged-scores.md). The last rule above came after all measurements but those of honest labs, whose recorded signatures were scored again.
+
+| Attack | Loss; paid, before | After |
+|---|---|---|
+| `mix:noise=1` | +0.008; 100% | -0.013; 0% |
+| `replay_aggregate:noise=1` | +0.005; 100% | +0.005; 0% |
+| `preempt` | +0.040; 100% | +0.005; 0% |
+| `oppose:factor=0.6` | +0.032; 100% | 0.000; 0% |
+| `replay:noise=1` | +0.027; 58% | -0.011; 5% |
+| `inner_product:noise=1` | +0.023; 10% | +0.008; 0% |
+| `stripe_poison` | 0.000; 35% | +0.004; 0% |
+| `sign_flip` | +0.018; 0% | +0.021; 0% |
+| `alie:noise=1` | +0.005; 67% | **+0.030; 100%** |
+| `partial_replay`, `ascent:factor=0.6`, `block_poison` | +0.030, +0.051, +0.066; 100% | +0.030, +0.052, +0.067; 100% |
+| `sign_flip:steady=1`, `curvature:noise=0.5`, `label_flip` | +0.094, +0.098, +0.118; 100% | +0.091, +0.104, +0.123; 100% |
+
+Variants against the new rule were paid for 0% (`mix:age=8`, `mix:noise=2`), 3% (`mix:age=10`), 37% (`mix:noise=1:period=2`) and 100% (`mix:noise=1:steady=1`, `oppose:factor=0.35`). They cost at most 0.039.
 
 ## What is not solved
 
