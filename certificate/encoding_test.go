@@ -7,6 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // fuzzDecoder checks that the seeds decode, and that any input that decodes is the canonical encoding of its value.
@@ -32,7 +33,11 @@ func fuzzDecoder[T interface{ Append([]byte) []byte }](f *testing.F, read func(*
 
 func FuzzDecision(f *testing.F) {
 	decision, _ := certifyRound(testnetwork.New(6, 4), 1, newTable(6), "remove = [5]")
-	fuzzDecoder(f, certificate.ReadDecision, decision)
+	table := newTable(6)
+	table[0] = certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
+	table[0].Report = certificate.Report{TokenCount: 1, TrainingLoss: 2}
+	reported, _ := certifyRound(testnetwork.New(6, 4), 1, table, "")
+	fuzzDecoder(f, certificate.ReadDecision, decision, reported)
 }
 
 func FuzzModel(f *testing.F) {
