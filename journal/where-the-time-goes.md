@@ -63,3 +63,29 @@ The PyTorch loop was blocked for 2.0 to 2.6 s of each 60 s, mostly to load the f
 
 Do substitutes that follow measured speeds, and the cheaper audit, shorten the real round as they do the simulated one? And do the three failures hold together at 600 full nodes, with three events per second from each,
 whose simulation needs over 30 GB for the events alone? Both use the same 200 hosts.
+
+### The ordinary day again
+
+At "journal: state the questions of the second run on separate machines", round 2 took **26.6 s** and round 3 23.0 s: **no faster**, where a simulated copy with constant, uneven links had gained 21%. The hosts were others, and lost 20% of their
+CPU time at the median and 53% at the 90th percentile. The median node again received at 0.6 of its link's rate, so the limit is again about 10 s.
+
+| Step of round 2; 558 nodes | 50% | 90% | Last | Cores | Download; upload | In fsync | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|
+| Closing | 1.9 | 2.1 | 3.2 | 0.63 | 62; 54% | 2% | 28% | A quorum's deadlines |
+| Pieces audited | 19.8 | 20.2 | 22.8 | 0.81 | 43; 42% | 11% | 24% | **The substitutes' start:** the median link idles from 9 to 14 s |
+| Cut | 20.1 | 20.3 | 24.3 | 0.76 | 17; 21% | 2% | 26% | The last endorsements |
+| Results attested | 21.4 | 24.7 | 25.8 | 1.63 | 18; 11% | 1% | 4% | Nothing |
+| Decision | 23.6 | 23.7 | 25.0 | | | | | Votes: still 3.5 s after the cut |
+| Table and results held | 25.7 | 25.9 | 26.6 | 0.55 | 9; 11% | 0% | 45% | The slowest tenth of the attestations |
+| Model | 26.4 | 26.5 | 26.7 | 0.95 | 7; 2% | 4% | 41% | A quorum's signatures |
+
+A node received 1.33 GB instead of 1.58, and used 24 CPU-seconds instead of 27. Its results were attested 1.3 s after its cut instead of 2.5. **Wrong guess:** that the aggregation delays the decision, which came no sooner.
+The last nodes of the closing had lost 46 to 76% of their CPU time. One update of 1,122 was lost: its lab signed it 0.1 s before its deadline, over a second after its scheduled time.
+
+### Three failures at once
+
+`scenarios/scale/600-three-failures.toml` with `forced_event_rate = 3` and a period of 54 s, on the same hosts: 190 labs equivocate, 180 full nodes are cut off for a minute at the peak, and the DAG has 155,000 events.
+All 197 connected honest labs had their updates accepted, and the model 35.6 s after the deadline. The cut-off nodes had it 5.1 s after the healing began. Of the 39.6 s of sync time, 15 s were the transfer after the closing, and 15.8 s the vote.
+A node received 2.3 GB and used 56 CPU-seconds. Under half of the weight was accepted, so the model did not move.
+
+The checker first reported that cut-off nodes had finalized the round. The hosts had ended the partition over 3.8 s, and every such decision followed the first of those ends, through a node that reached both sides. The checker now ends an isolation there.

@@ -61,7 +61,7 @@ class Peer:
 
 
 def get_address(index: int) -> str:
-    return f"10.77.0.{1 + index}"
+    return f"10.201.0.{1 + index}"
 
 
 def run_commands(*commands: str) -> None:

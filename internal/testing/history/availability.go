@@ -238,7 +238,9 @@ func (h *History) updateAvailability(time Time) {
 		hasQuorum = hasQuorum || isConnected
 		h.nodes[index].outages.update(time, !isConnected || !isWorking[index])
 		isInMinority := !isQuorum(config, signerCounts[components[index]])
-		h.nodes[index].isolations.update(time, isInMinority && !hasOneWayPartition)
+		// On several hosts a partition ends at different times, and the first node that it releases reaches both sides.
+		isBridged := slices.ContainsFunc(h.nodes[index].activeFaults, func(f *faultOccurrence) bool { return f.kind == scenario.FaultPartition && f.end != 0 })
+		h.nodes[index].isolations.update(time, isInMinority && !hasOneWayPartition && !isBridged)
 		h.nodes[index].disconnections.update(time, isInMinority && hasQuorumComponent || !isWorking[index])
 	}
 	h.quorumOutages.update(time, !hasQuorum)
