@@ -6,6 +6,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | Entry | Subject |
 |---|---|
 | [ablation](ablation.md) | What each heuristic gains |
+| [active-weight](active-weight.md) | Thresholds that follow the labs |
 | [aggregate](aggregate.md) | The aggregate and the state of version 2 |
 | [agreement-cost](agreement-cost.md) | The cost of agreement at 600 full nodes |
 | [announced-rosters](announced-rosters.md) | Removed full nodes learn the later rosters |
@@ -17,8 +18,10 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [audit-defenses](audit-defenses.md) | Behavior checks |
 | [audit-design](audit-design.md) | What the audit reads, and when it answers |
 | [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
+| [averaged-scores](averaged-scores.md) | Averaged scores |
 | [baseline](baseline.md) | The baseline: v0.1.0 |
 | [catch-up](catch-up.md) | Catch-up and retention |
+| [certified-handover](certified-handover.md) | The certified handover: an empty disk costs only the open round |
 | [client-data-and-schedule](client-data-and-schedule.md) | One data order and one learning rate for all labs |
 | [client-fragments](client-fragments.md) | The client's copies of a model in fragments |
 | [client-invariant](client-invariant.md) | The client checks what the optimizer trains |
@@ -33,6 +36,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [dissemination](dissemination.md) | Disseminating events |
 | [even-substitutes](even-substitutes.md) | Even substitutes, and the timeline of the ordinary day |
 | [event-format](event-format.md) | The event format |
+| [event-loop-cost](event-loop-cost.md) | The cost of the event loop |
 | [every-adversary](every-adversary.md) | Every adversary at 600 full nodes, and on real processes |
 | [failed-fsync](failed-fsync.md) | Chunks after a failed fsync |
 | [fault-testing](fault-testing.md) | Testing faults on real processes |
@@ -45,8 +49,11 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [fragments](fragments.md) | Rounds in fragments |
 | [giving-up](giving-up.md) | When a node stops waiting for an update |
 | [grace-steps](grace-steps.md) | A grace period that needs a quorum |
+| [hash-and-cipher-work](hash-and-cipher-work.md) | Hashing and decrypting payloads |
+| [hivemind-comparison](hivemind-comparison.md) | Side by side with Hivemind's averaging |
 | [homomorphic-commitment](homomorphic-commitment.md) | Can a homomorphic commitment replace replicated aggregation? |
 | [independent-check](independent-check.md) | Independent check |
+| [joining-large-models](joining-large-models.md) | Joining a network with a large model |
 | [kernels](kernels.md) | Aggregation kernels |
 | [large-models](large-models.md) | Models of billions of parameters |
 | [linear-catch-up](linear-catch-up.md) | Catch-up downloads each certificate once |
@@ -62,6 +69,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [outer-step](outer-step.md) | The defaults of the outer step |
 | [overlap](overlap.md) | Overlapping training with synchronization |
 | [overlapped-tail](overlapped-tail.md) | From the cut to the model |
+| [packaging](packaging.md) | One package, and one job for a node and its trainer |
 | [payload-storage](payload-storage.md) | Payload storage |
 | [payload-transfer](payload-transfer.md) | Payload transfer |
 | [period-exponent](period-exponent.md) | Overload lengthens the period |
@@ -71,10 +79,14 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [replica](replica.md) | One replica for the node and the simulator |
 | [reputation](reputation.md) | Reputation, and what it replaces of the audit |
 | [resource-layer](resource-layer.md) | One resource layer |
+| [reuse-and-inversion](reuse-and-inversion.md) | Reuse and inversion |
+| [reveal-delegates](reveal-delegates.md) | Stopping before the closing |
 | [round-clock](round-clock.md) | The round clock and the held answer |
+| [routine-votes](routine-votes.md) | Recipes, long proposals and delegation |
 | [scale-out](scale-out.md) | Scaling out to 600 full nodes |
 | [sealed-updates](sealed-updates.md) | Sealed updates |
 | [sessions](sessions.md) | Sessions: one signer per key and round |
+| [signature-checks](signature-checks.md) | Signature checks in vector lanes |
 | [simulator](simulator.md) | The simulator |
 | [simulator-shards](simulator-shards.md) | Shards in the simulator |
 | [slow-fsyncs](slow-fsyncs.md) | The floor for fsyncs depends on the period |
