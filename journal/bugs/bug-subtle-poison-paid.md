@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a model-run tester of the audit, with the attack matrix.
 
-**Symptom.** Slightly scaled updates, gradient ascent on a model with noisy gradients, weak subtractions, `alie`, late sign flips and noisy replays on equal data, and poison in a quarter of the blocks of every stripe
+**Symptom.** Slightly scaled updates, gradient ascent on a model with noisy gradients, weak subtractions, `alie`, late noisy replays at 1 bit on equal data, and poison in a quarter of the blocks of every stripe
 are paid. So are attacks with a forged signature. The [threat model](../../docs/threat-model.md) has their cost.
 
 **Cause.** Each resembles what some honest lab publishes: another language, more steps, or a steady adapter. [The journal](../reuse-and-inversion.md#what-is-not-solved) has what was tried.

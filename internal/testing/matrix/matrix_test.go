@@ -132,6 +132,9 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 		"mixture":               {attack: "mix"},
 		"subtraction":           {attack: "oppose:factor=1"},
 		"subtraction of a mean": {attack: "oppose_mean:factor=1", maxPaid: 0.2},
+		"late sign flip": {attack: "sign_flip", maxPaid: 0.2, edit: func(o *Options) {
+			o.Data, o.Phases, o.WarmUpRounds = []Data{DataIID}, []Phase{PhaseLate}, 80
+		}},
 		"scaled sign flip": {attack: "sign_flip:factor=4", edit: func(o *Options) {
 			o.Seeds, o.Censor, o.LabCount, o.AttackerShare, o.StripeCount, o.ParameterCount, o.RoundCount = []uint64{3}, false, 7, 0.29, 30, 20_000, 14
 		}},
@@ -198,7 +201,6 @@ func TestSubtlePoisonIsNotPaid(t *testing.T) {
 		"scale":                 func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
 		"ascent":                func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
 		"block poison":          func(o *Options) { o.Attacks = []string{"block_poison"} },
-		"late sign flip":        func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
 		"noisy replay at 1 bit": func(o *Options) {
 			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
 		},
