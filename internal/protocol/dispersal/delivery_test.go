@@ -318,3 +318,19 @@ func TestAuditLatencyRunsFromTheSubmissionOfAPieceToItsAudit(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfAWidelyHeldChunkIsNoProgressOfAStarvingUpdate(t *testing.T) {
+	for offerCount, expected := range []bool{true, true, false} {
+		f := newFixture(t, true, 1000)
+		f.addHeaders(lightLab)
+		for position := range offerCount {
+			f.connect(f.getPeerAt(position))
+			p := f.findPeer(f.getPeerAt(position))
+			p.available[lightLab], p.asHolder.state = 1, sourceReliable
+		}
+		f.entries[lightLab].starvedFor = time.Second
+		if f.recordProgress(time.Minute, lightLab, 0); (f.entries[lightLab].progressAt == time.Minute) != expected {
+			t.Errorf("with %d offers the last progress is at %v", offerCount, f.entries[lightLab].progressAt)
+		}
+	}
+}

@@ -172,7 +172,7 @@ func (r *Round) storeSegment(now time.Duration, key segmentKey) {
 		return
 	}
 	r.changeSegmentState(key, states[key.index-start], segmentStored)
-	r.recordProgress(now, key.participant)
+	r.recordProgress(now, key.participant, chunk)
 	r.storedSegmentCount++
 	r.downloads.failed[key.participant] &^= 1 << chunk
 	if !r.holders.spareChunks.Contains(chunk) {
