@@ -91,3 +91,18 @@ The real runs' 1.5 GB suggest 9 or more. No real run at 600 has confirmed this, 
 - **Fetching only sure pieces of keyless updates after the closing** changed nothing at 150, where nodes lag only after the key timeout. It was not measured alone at 600.
 - **Mass failures at 600 are no faster.** With 30% frozen, the thresholds leave little slack for skipping: the busiest node holds 15 stripes where the mean is 12.5, and distant nodes get under half their link while all uplinks are full.
 - **CPU time per round** is unchanged. In a new profile of 13 real full nodes, system calls took 28% and SHA-256 17%, and the list in [payload-storage](payload-storage.md) still holds.
+
+## Negotiated congestion
+
+Skipping left a node with 7 stripes in 17 of 100 draws at 600, which costs 1.1 s. Now each stripe takes its cheapest sufficient set of substitutes, at any depth, and a node's price rises while it is overloaded, as in FPGA routing.
+That replaces both the skipping and the augmenting paths. Cells count the draws, of 100, in which the busiest node has at most that many stripes.
+
+| Full nodes; exempt; failed | Stripes | Skipping | 4 reassignments per stripe | **8** | 32 |
+|---|---|---|---|---|---|
+| 600; 30; 30 | 6 | 83 | 97 | 100 | 100 |
+| 600; 0; 180 | 14 | 11 | 26 | 34 | 50 |
+| 150; 0; 45 | 29 | 22 | 99 | 100 | 100 |
+| Time of a plan in the first and second row | | 0.3; 1 ms | 2; 10 ms | 5; 16 ms | 17; 64 ms |
+
+Most of that time went into searches for a load below the mean. A count of the free capacity skips those, and the first row takes 0.4 ms.
+Ending a search when the number of overloaded nodes stops falling failed: one node stays overloaded for many passes while the prices rise.
