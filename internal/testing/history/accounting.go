@@ -74,8 +74,8 @@ func (h *History) getDownloadTime(node int, round uint64) time.Duration {
 }
 
 // findCatchUpEnd returns until when a node that is downloading a checkpoint at the time at is excused, or 0. That applies only if its
-// downlink cannot carry the checkpoint within FinalityLimit. The node then has twice that transfer time, for the aggregates since.
-func (h *History) findCatchUpEnd(node int, at Time) (end Time) {
+// downlink cannot carry the checkpoint within minTransferTime. The node then has twice that transfer time, for the aggregates since.
+func (h *History) findCatchUpEnd(node int, at Time, minTransferTime time.Duration) (end Time) {
 	for _, start := range h.nodes[node].uncleanStarts {
 		if !start.IsRolledBack && node < len(h.GetConfig(1).Members) {
 			continue
@@ -86,7 +86,7 @@ func (h *History) findCatchUpEnd(node int, at Time) (end Time) {
 		}
 		byteCount := model.GetCheckpointSize(h.GetConfig(start.openRound), start.openRound)
 		transferTime := getTransferTime(8*float64(byteCount), h.scenario.GetNodeSettings(node).DownloadMbit)
-		if transferTime > FinalityLimit && start.Time <= at && at < start.Time.add(2*transferTime) {
+		if transferTime > minTransferTime && start.Time <= at && at < start.Time.add(2*transferTime) {
 			end = start.Time.add(2 * transferTime)
 		}
 	}
@@ -157,7 +157,7 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		return LabDisconnected // An added lab's first catch-up ends at any time of a round.
 	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start uncleanStart) bool { return h.mustAbstain(start, round, firstCut) }):
 		return LabRecovering
-	case !isPublished && (steps.open == 0 || steps.open > limit) && h.findCatchUpEnd(index, limit) != 0:
+	case !isPublished && (steps.open == 0 || steps.open > limit) && h.findCatchUpEnd(index, limit, min(h.GetPeriod(round)/2, FinalityLimit)) != 0:
 		return LabRecovering
 	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained > limit:
 		return LabLate

@@ -45,7 +45,7 @@ func (c *checker) checkFinalityTime(round *roundHistory) {
 		}
 		if measureDelay(decisionTime) > FinalityLimit {
 			slowNodes = append(slowNodes, index)
-		} else if delay := measureDelay(modelTime); delay > FinalityLimit+c.getDownloadTime(index, round.number) && modelTime > c.findCatchUpEnd(index, deadline) {
+		} else if delay := measureDelay(modelTime); delay > FinalityLimit+c.getDownloadTime(index, round.number) && modelTime > c.findCatchUpEnd(index, deadline, FinalityLimit) {
 			nodesWithoutModel, maxDelay = append(nodesWithoutModel, index), max(maxDelay, delay)
 		}
 	}

@@ -26,7 +26,9 @@ func countBetterTickets(
 	}
 	slices.SortFunc(tickets, func(first, second ticket) int { return bytes.Compare(first.output[:], second.output[:]) })
 	for _, ticket := range tickets {
-		if context.NewDecision(decision.Table, decision.Amendment, ticket.output).Statement.NextSeed == decision.Statement.NextSeed {
+		expected := context.NewDecision(decision.Table, decision.Amendment, ticket.output).Statement
+		// The sessions depend on the decided registrations, which a decision does not list.
+		if expected.SessionsDigest = decision.Statement.SessionsDigest; expected == decision.Statement {
 			return count, true
 		}
 		if isHonest(ticket.owner) {

@@ -69,3 +69,18 @@ func TestLabWithAnEmptyDiskResumesItsFragmentsAndDelaysNoRound(t *testing.T) {
 		}
 	}
 }
+
+// The checkpoint takes 32 s, which is within promise 4 but lasts three rounds.
+func TestJoinerIsNotLostWhileItsDownlinkCarriesTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, `
+		labs = 7
+		full_nodes = 4
+		rounds = 9
+		genesis = {round_period = "10s", link_mbit = 1000}
+		model = {parameters = 10_000_000, trainer = "synthetic"}
+		link = [{round_trip = "20ms", upload_mbit = 1000, download_mbit = 1000}, {nodes = "6", download_mbit = 20}]
+		publish = [{advised = true}]
+		fault = [{kind = "kill", nodes = "6", round = 2, offset = "1s", disk = "empty"}]
+		expect = [{nodes = "6", rounds = "8-", outcome = "accept"}]`)
+}
