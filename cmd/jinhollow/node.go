@@ -29,18 +29,17 @@ type nodeCommand struct {
 
 	StopTimeout *time.Duration `placeholder:"DURATION" help:"After SIGINT or SIGTERM, the longest time for which the node first delivers the update that it has acknowledged (default: until its round ends). A second signal stops it at once."`
 
-	Trainer []string `arg:"" optional:"" help:"After --, a command to run with the environment variables of the API. It gets the first signal, and the node stops once it has exited."`
+	Trainer []string `arg:"" optional:"" help:"After --, a command to run with the environment variables of the API. It gets SIGTERM at the first signal, and the node stops once it has exited. Only SIGINT then counts as a second signal; that or --stop-timeout kills it."`
 }
 
 func (c *nodeCommand) Run() error {
-	var trainerDone chan struct{}
-	if len(c.Trainer) > 0 {
+	hasTrainer := len(c.Trainer) > 0
+	if hasTrainer {
 		if _, err := exec.LookPath(c.Trainer[0]); err != nil {
 			return inputErrorf("the trainer: %w", err)
 		}
-		trainerDone = make(chan struct{})
 	}
-	firstSignal, secondSignal := newStopContexts(trainerDone)
+	firstSignal, secondSignal := newStopContexts(hasTrainer)
 	// A closed terminal, a log rotation or the exit of the log's reader must not stop the node.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	config, err := node.LoadConfigFile(c.Config)
@@ -88,41 +87,38 @@ func (c *nodeCommand) Run() error {
 	server := api.NewServer(running, tokens)
 	server.Version = jinhollow.Version
 	group.Go(func() error { return server.Serve(ctx, apiListener) })
-	trainerContext, stopTrainer := context.WithCancel(firstSignal)
-	defer stopTrainer()
+	stopping, beginStop := context.WithCancel(firstSignal)
+	defer beginStop()
+	aborted, abortStop := context.WithCancelCause(secondSignal)
+	defer abortStop(nil)
+	abortAfter := func(timeout time.Duration, cause error) { time.AfterFunc(timeout, func() { abortStop(cause) }) }
+	if timeout := c.StopTimeout; timeout != nil {
+		context.AfterFunc(stopping, func() { abortAfter(*timeout, fmt.Errorf("--stop-timeout of %v has expired", *timeout)) })
+	}
 	group.Go(func() error {
 		select {
 		case <-running.Done():
 			cancel()
 		case <-ctx.Done():
 		}
-		stopTrainer()
+		beginStop()
+		abortAfter(shutdownTimeout, errors.New("the node has stopped"))
 		return nil
 	})
 	group.Go(func() (err error) {
-		if trainerDone == nil {
-			<-trainerContext.Done()
-		} else {
-			err = runTrainer(trainerContext, c.Trainer, config, tokens.Train)
-			close(trainerDone)
+		if hasTrainer {
+			err = runTrainer(stopping, aborted, c.Trainer, config, tokens.Train)
+			beginStop()
 		}
+		<-stopping.Done()
 		if ctx.Err() == nil {
-			err = errors.Join(c.drainNode(secondSignal, running), err)
+			err = errors.Join(running.Drain(aborted), err)
 			go exitAfterShutdownTimeout()
 		}
 		cancel()
 		return errors.Join(running.Close(), err)
 	})
 	return group.Wait()
-}
-
-func (c *nodeCommand) drainNode(ctx context.Context, running *node.Node) error {
-	if c.StopTimeout != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, *c.StopTimeout, fmt.Errorf("--stop-timeout of %v has expired", *c.StopTimeout))
-		defer cancel()
-	}
-	return running.Drain(ctx)
 }
 
 func (c *nodeCommand) buildOptions(config *node.ConfigFile) (node.Options, error) {

@@ -9,9 +9,9 @@ import (
 )
 
 // newStopContexts returns a context that the first SIGINT or SIGTERM cancels, and one that the second cancels. A third
-// one terminates the process. Repeated signals count as the first until trainerDone is closed, because a job scheduler
-// may send several at once.
-func newStopContexts(trainerDone <-chan struct{}) (first, second context.Context) {
+// one terminates the process. With hasTrainer only SIGINT counts as the second, because a job scheduler repeats
+// SIGTERM, and has SIGKILL for its own timeout.
+func newStopContexts(hasTrainer bool) (first, second context.Context) {
 	first, cancelFirst := context.WithCancel(context.Background())
 	second, cancelSecond := context.WithCancelCause(context.Background())
 	signals := make(chan os.Signal, 2)
@@ -19,14 +19,11 @@ func newStopContexts(trainerDone <-chan struct{}) (first, second context.Context
 	go func() {
 		<-signals
 		cancelFirst()
-		for trainerDone != nil {
-			select {
-			case <-signals:
-			case <-trainerDone:
-				trainerDone = nil
+		for received := range signals {
+			if !hasTrainer || received == os.Interrupt {
+				break
 			}
 		}
-		<-signals
 		signal.Stop(signals)
 		cancelSecond(errors.New("a second signal has arrived"))
 	}()

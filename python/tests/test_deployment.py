@@ -7,6 +7,7 @@ import signal
 import ssl
 import subprocess
 import sys
+import time
 import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -42,6 +43,12 @@ def list_process_tree(pid: int) -> list[int]:
     return [pid, *(descendant for child in children for descendant in list_process_tree(child))]
 
 
+def is_running(pid: int) -> bool:
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return "State:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    return False
+
+
 @contextmanager
 def start_job(command: list[Any], directory: Path, binary: Path) -> Iterator[subprocess.Popen[bytes]]:
     search_path = os.pathsep.join([str(binary.parent), str(Path(sys.executable).parent), os.environ["PATH"]])
@@ -68,10 +75,17 @@ class SlurmJob:
         pass
 
     def preempt(self, pid: int) -> None:
-        """Slurm sends the signal of --signal to the batch script, and then SIGTERM to every process."""
+        """Slurm sends the signal of --signal to the batch script, and then SIGTERM to every process.
+
+        It repeats SIGTERM at the end of GraceTime, which may be in any phase of the stop.
+        """
         for target in [pid, *list_process_tree(pid)]:
             with suppress(ProcessLookupError):
                 os.kill(target, signal.SIGTERM)
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while is_running(pid) and time.monotonic() < deadline:
+            os.kill(pid, signal.SIGTERM)
+            time.sleep(0.01)
 
 
 class KubernetesJob:
@@ -178,3 +192,29 @@ def test_node_exits_with_its_trainer(binary: Path, tmp_path: Path) -> None:
             subprocess.call([binary, "node", "--config=node/node.toml", "--", *arguments], cwd=tmp_path)
             == expected_code
         )
+
+
+@pytest.mark.parametrize(
+    ("flags", "ignored_signals", "signals", "expected_code"),
+    [
+        (["--stop-timeout=1s"], "TERM", [signal.SIGTERM], 1),
+        ([], "TERM", [signal.SIGTERM, signal.SIGINT], 1),
+        ([], "INT", [signal.SIGKILL], -signal.SIGKILL),
+    ],
+    ids=["timeout", "second signal", "killed node"],
+)
+def test_trainer_ends_with_its_node(
+    binary: Path, tmp_path: Path, flags: list[str], ignored_signals: str, signals: list[int], expected_code: int
+) -> None:
+    found_network(binary, tmp_path)
+    script = f"trap '' {ignored_signals}; touch started; exec sleep {2 * TIMEOUT_SECONDS}"
+    command = [binary, "node", "--config=node/node.toml", *flags, "--", "sh", "-c", script]
+    with start_job(command, tmp_path, binary) as process:
+        wait_until((tmp_path / "started").exists)
+        _, trainer_pid = list_process_tree(process.pid)
+        for number in signals:
+            assert is_running(trainer_pid)
+            process.send_signal(number)
+            time.sleep(0.5)
+        assert process.wait(TIMEOUT_SECONDS) == expected_code
+        wait_until(lambda: not is_running(trainer_pid))
