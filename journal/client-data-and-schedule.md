@@ -22,6 +22,11 @@ the certified tables and rollbacks, so no signed format changes. The first reque
 With 50 labs voted in and four training, shares by the roster left 93% of a round's window unread. Dividing it among the active labs alone is wrong too: an inactive lab may publish in any round.
 The active labs now divide the window, and the others get the items behind it at the same scale. Those belong to the next round's window, so they may be trained twice, but never in one round.
 
+## A fixed shard when labs are added
+
+Commit 0bcd5319 let a loop keep its result of `select_items` with a warning, so that a vote to add a lab would stop no trainer. But all items of shard 4 of 5 are in the shards of 4,
+and so are those of an earlier lab that restarts. The loop raises again. That costs every such lab a restart after the vote; a `RoundDataset` needs none.
+
 ## A voted recipe
 
 | Option | Result |

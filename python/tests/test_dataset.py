@@ -245,17 +245,26 @@ def test_joining_lab_takes_no_items_from_the_active_ones(growing_network: list[N
     assert items == list_share(2, Roster((1,), 0), 100, 20)
 
 
-def test_added_lab_does_not_stop_loops_with_a_shard(
-    growing_network: list[Node], caplog: pytest.LogCaptureFixture
+def test_shard_from_before_an_added_lab_is_not_published(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
 ) -> None:
+    """Shard 4 of 5 has items of each shard of 4."""
+    nodes = start_network(INITIAL)
+    subprocess.run([binary, "keygen", "--name=added"], cwd=tmp_path, check=True)
+    approve_change(binary, nodes[:3], "roster", "propose", f"--add={tmp_path / 'lab.toml'}", "--set=round_period=5s")
+    wait_until_agreed(nodes)
+
     def train_lab(client: jinhollow.Client, index: int) -> None:
         jinhollow.get_shard(client).select_items([])
         with (job := Job(index)).open_lab(client, steps_per_round=5) as lab:
-            job.run_steps(10)
-        assert lab.shard == (index, 5) and lab.published_round == 2
+            with pytest.raises(ValueError, match=rf"select_items .* {index} of 4, .* {index} of 5"):
+                job.run_steps(10)
+            assert lab.published_round == 1
+            lab.shard.select_items([])
+            job.run_steps(1)
+        assert lab.published_round == 2
 
-    run_labs(growing_network, train_lab)
-    assert "use RoundDataset" in caplog.text
+    run_labs(nodes, train_lab)
 
 
 class RecordingModule(RegressionModule):

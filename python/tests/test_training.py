@@ -2,7 +2,9 @@ import contextlib
 import copy
 import pickle
 import threading
+from typing import Any
 
+import numpy
 import pytest
 import torch
 from support import (
@@ -15,6 +17,7 @@ from support import (
     flatten_weights,
     get_weights,
     run_labs,
+    sample_batch,
 )
 from torch import nn
 
@@ -165,3 +168,49 @@ def test_client_logs_round_that_did_not_move_model(
         trainer.lab.report_validation_loss(torch.tensor(2.5))
     assert "did not move the model: it accepted 1 of the 3 updates required" in caplog.text
     assert client.get_json("/v1/losses") == [{"round": trainer.lab.round - 1, "validation_loss": 2.5}]
+
+
+def test_tokens_and_loss_are_summed_exactly_in_any_type(start_network: StartNetwork) -> None:
+    nodes = start_network(create_model())
+    reports: list[tuple[Any, Any]] = [
+        (torch.tensor([1.0, 3.0]), torch.tensor(8192, dtype=torch.bfloat16)),
+        (2, torch.tensor(8192, dtype=torch.float16)),
+        (2.0, torch.tensor([4096, 4096], dtype=torch.int16)),
+        (numpy.float16(2), numpy.int16(8192)),
+    ]
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        trainer = Trainer(client, index)
+        for _ in range(3000):
+            trainer.lab.record_loss(*reports[index])
+        with pytest.raises(TypeError):
+            trainer.lab.record_loss(numpy.ones(2), 1)
+        trainer.run_rounds(1)
+
+    run_labs(nodes, train_lab)
+    entries = nodes[0].create_client().get_json("/v1/ledger")["entries"]
+    assert [(entry["tokens"], entry["training_loss"]) for entry in entries] == [(3000 * 8192, 2)] * len(nodes)
+
+
+def test_optimizers_in_backward_pass_end_with_certified_weights(start_network: StartNetwork) -> None:
+    nodes = start_network(create_model())
+
+    def train_lab(client: jinhollow.Client, seed: int) -> nn.Module:
+        model, generator = create_model(), torch.Generator().manual_seed(seed)
+        optimizers = {parameter: torch.optim.AdamW([parameter], lr=0.003) for parameter in model.parameters()}
+
+        def step_parameter(parameter: nn.Parameter) -> None:
+            optimizers[parameter].step()
+            optimizers[parameter].zero_grad()
+
+        for parameter in optimizers:
+            parameter.register_post_accumulate_grad_hook(step_parameter)
+        with jinhollow.Lab(model, list(optimizers.values()), client=client, steps_per_round=STEP_COUNT) as lab:
+            for _ in range(2 * STEP_COUNT):
+                model(sample_batch(generator)).backward()
+        assert [(result.accepted, result.model_moved) for result in lab.results] == [(True, True)] * 2
+        return model
+
+    models = run_labs(nodes, train_lab)
+    certified = flatten_weights(get_weights(nodes[0].create_client(), 2))
+    assert all(torch.equal(flatten_weights(model), certified) for model in models)

@@ -241,13 +241,16 @@ class Lab:
 
     def record_loss(self, loss: torch.Tensor | float, token_count: torch.Tensor | int = 0) -> None:
         """Add to the mean over all ranks that the next update reports, and call record_tokens. It awaits no GPU."""
+        loss = loss.detach().float().mean() if isinstance(loss, torch.Tensor) else float(loss)
         self.record_tokens(token_count)
-        self._loss_sum = self._loss_sum + (loss.detach().float().mean() if isinstance(loss, torch.Tensor) else loss)
+        self._loss_sum = self._loss_sum + loss
         self._loss_count += 1
 
     def record_tokens(self, token_count: torch.Tensor | int) -> None:
         """Add to the sum over all ranks that the next update reports. Of ranks that share a batch, only one calls it."""
-        self._token_count = self._token_count + token_count
+        # A narrower type, as that of a mask's sum in bfloat16, would round or overflow.
+        count = token_count.sum(dtype=torch.int64) if isinstance(token_count, torch.Tensor) else int(token_count)
+        self._token_count = self._token_count + count
 
     def report_validation_loss(self, loss: torch.Tensor | float) -> None:
         """Show `loss` as the held-out loss of the last certified model. It must not be that of local weights."""
@@ -455,9 +458,7 @@ class Lab:
 
     def _check_selected_shard(self) -> None:
         self._selected_shard = selected = take_selected_shard() or self._selected_shard
-        # Added labs do not stop the others, whose selections stay disjoint from each other.
-        is_valid = not selected or (selected.lab_index == self.shard.lab_index and selected <= self.shard)
-        if selected and not is_valid and self._state == _State.OPEN:
+        if selected and selected != self.shard and self._state == _State.OPEN:
             raise ValueError(
                 f"select_items chose shard {selected.lab_index} of {selected.lab_count}, but the roster has changed and "
                 f"this lab has shard {self.shard.lab_index} of {self.shard.lab_count}, so another lab may train the "
