@@ -11,7 +11,7 @@ CHECKS: list[Check] = [
     *(safety.check_certificates, safety.check_agreement, safety.check_durability, safety.check_publish_answers),
     *(safety.check_accepted_updates, safety.check_minority, safety.check_honest_labs, safety.check_reports),
     *(safety.check_ledger, safety.check_standings, safety.check_period, safety.check_amendments),
-    safety.check_activity,
+    *(safety.check_activity, safety.check_recipes),
     *(safety.check_downloads, safety.check_model_inputs),
     *(liveness.check_timely_updates, liveness.check_deadlines, liveness.check_finality),
     *(liveness.check_early_end, liveness.check_freshness, liveness.check_link_alerts),
@@ -54,5 +54,5 @@ def print_timeline(events: list[Event], start: float, end: float) -> None:
                 times = {key: round(value, 2) for key, value in event["body"].items() if key.startswith("seconds_to")}
                 print(f"t={event['end']:.2f} node {event['node']}", *summary, times)
             summaries[event["node"]] = summary
-        elif "code" not in event or event["kind"] in ("publish", "approval", "skip", "pin"):
+        elif "code" not in event or event["kind"] in ("publish", "approval", "skip", "pin", "departure"):
             print(describe_event(event))

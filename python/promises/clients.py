@@ -7,7 +7,7 @@ from random import Random
 from typing import Any
 
 from promises.network import UNKNOWN_OUTCOME, Network, Node
-from promises.record import WEIGHT_PREFIX_COUNT
+from promises.record import REPAIR_SECONDS, WEIGHT_PREFIX_COUNT
 from promises.updates import encode_safetensors
 
 ABSENT_SCORE, TYPICAL_SCORE, HARMFUL_SCORE = 0, 144, 96
@@ -73,6 +73,11 @@ async def read_model(network: Network, node: Node, number: int, generator: Rando
     await network.send_request(node, "fragment", path, round=number, fragment=index, range=byte_range)
 
 
+async def read_repaired_contributions(network: Network, node: Node, number: int) -> None:
+    await asyncio.sleep(REPAIR_SECONDS)
+    await network.request_round(node, "contributions", "rounds/{}/contributions", number)
+
+
 async def read_history(network: Network, node: Node, generator: Random) -> None:
     while True:
         await asyncio.sleep(generator.uniform(1, 3))
@@ -80,7 +85,9 @@ async def read_history(network: Network, node: Node, generator: Random) -> None:
         participant = generator.choice(network.nodes).index
         await network.request_round(node, "round", "rounds/{}", number)
         await network.request_round(node, "origin", f"rounds/{{}}/origins/{participant}", number)
-        await network.request_round(node, "contributions", "rounds/{}/contributions", number)
+        if (await network.request_round(node, "contributions", "rounds/{}/contributions", number))[0] == 503:
+            network.spawn_task(read_repaired_contributions(network, node, number))
+        await network.request_round(node, "recipe", "recipe?round={}", number)
         await network.request_round(node, "progress", "rounds/{}/progress", number)
         await network.send_request(node, "ledger", f"ledger?first_round={max(1, network.decided_round - 1)}")
         if generator.random() < 100_000 / network.parameter_count / network.fragment_count:

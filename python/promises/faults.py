@@ -403,6 +403,48 @@ async def restore_minority_snapshots(network: Network, generator: Random) -> Non
     network.start_nodes(nodes)
 
 
+async def erase_disks_in_turn(network: Network, generator: Random) -> None:
+    """Erase every disk, f at a time, each time as soon as the previous nodes sign again."""
+    nodes = generator.sample(network.nodes, len(network.nodes))
+    for start in range(0, len(nodes), network.fault_bound):
+        erase_disks(network, nodes[start : start + network.fault_bound])
+        network.start_nodes(nodes)
+        if not await network.wait_until(lambda: all(node.is_signing() for node in nodes), 2 * network.period + 60):
+            return
+
+
+# Departures
+
+
+async def stop_with_delegates(network: Network, generator: Random) -> None:
+    """A lab stops after its update, and returns after the decision. Meanwhile one delegate fails, or both restart."""
+    node = generator.choice([node for node in network.nodes if node.weight])
+    await wait_for_queued_update(network, node)
+    number = max(node.queued_updates, default=0)
+    await network.stop_node(node)
+    delegates = generator.sample(network.list_delegates(node), 2)[: network.fault_bound - node.is_full]
+    if generator.random() < 0.5:
+        await crash_nodes(network, delegates, 0)
+    else:
+        await generator.choice(OUTAGES)(network, delegates[:1], network.period)
+    await network.wait_until(lambda: network.decided_round >= number, network.get_current_period() + 60)
+    network.start_nodes([node])
+
+
+async def send_departures(network: Network, generator: Random) -> None:
+    """Some labs send the notice. They then train on, stop for some rounds, crash or lose their disks."""
+    nodes = generator.choice([choose_minority(network, generator), network.light])
+    await asyncio.gather(*(network.send_request(node, "departure", "departure", "POST") for node in nodes))
+    choice, seconds = generator.randrange(4), generator.uniform(1, 3) * network.period
+    if choice == 1:
+        await restart_nodes(network, nodes, seconds)
+    elif choice == 2:
+        await crash_nodes(network, nodes, generator.choice([0, seconds]))
+    elif choice == 3:
+        erase_disks(network, nodes)
+        network.start_nodes(nodes)
+
+
 # Model files
 
 
@@ -424,13 +466,15 @@ async def damage_model_files(network: Network, generator: Random) -> None:
     nodes = choose_minority(network, generator)
     network.kill_nodes(nodes[: generator.choice([0, len(nodes)])])
     for node in nodes:
+        names = []
         for path in sorted((node.directory / "data" / "models").iterdir()):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 if path.suffix != ".tmp" and (content := file.read()) and generator.random() < 0.5:
+                    names.append(path.name)
                     offset = file.seek(generator.randrange(len(content)))
                     if generator.random() < 0.7:
                         file.write(bytes([content[offset] ^ 1]))
                     else:
                         file.truncate()
-        network.record_event("model_damage", node=node.index)
+        network.record_event("model_damage", node=node.index, files=names)
     network.start_nodes(nodes)

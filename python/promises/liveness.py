@@ -17,6 +17,9 @@ def check_timely_updates(record: Record) -> Assertions:
         for node, weight in enumerate(record.get_weights(number)):
             if weight and record.get_verdict(node, number) == "accept":
                 record.tallies["updates accepted"] += 1
+                closing_time = record.closing_times.get(number, 0)
+                is_down = record.get_states(node, closing_time - 1, record.decided[None].get_time(number)) == {"down"}
+                record.tallies["updates accepted through delegates"] += is_down and bool(record.get_delegates(node))
                 yield True, ""
             elif weight:
                 excuse = find_excuse(record, node, number)
@@ -37,7 +40,13 @@ def find_excuse(record: Record, node: int, number: int) -> str | None:
             decision_time if record.get_verdict(node, number) == "rejected" else deadline
         ) - RECONNECT_SECONDS
         start = last_chance if queued["end"] < last_chance else queued["start"]
-        has_failed = bool(record.get_states(node, start, decision_time) & OUTAGE_STATES)
+        if exit_time := record.get_clean_exit_time(node, queued["start"], decision_time):
+            # Exit code 0 says that the update is delivered, and that a delegate has its key unless the round is decided.
+            has_failed = bool(record.get_states(node, queued["start"], exit_time - 0.1) & OUTAGE_STATES)
+            delegates = record.get_delegates(node)
+            has_failed |= bool(delegates) and not any(record.is_connected(d, start, decision_time) for d in delegates)
+        else:
+            has_failed = bool(record.get_states(node, start, decision_time) & OUTAGE_STATES)
         has_failed |= any(record.is_awaiting_quorum(node, time) for time in (last_chance, decision_time))
         losses = [
             e for e in record.by_kind["disk_loss"] + record.by_kind["payload_loss"] if e.get("node", node) == node

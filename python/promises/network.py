@@ -116,6 +116,16 @@ class Network:
                 port = await self.proxy.open_link((node.index, index), self.host, FIRST_PEER_PORT + index)
                 print(f'{index} = "{self.host}:{port}"', file=config)
 
+    def list_delegates(self, node: Node) -> list[Node]:
+        return [self.full[(node.index + offset) % len(self.full)] for offset in (1, 2)]
+
+    def configure_delegates(self) -> None:
+        """Set `reveal_delegates` of every node, before its first start."""
+        for node in self.nodes:
+            path, indexes = node.directory / "node.toml", [delegate.index for delegate in self.list_delegates(node)]
+            path.write_text(f"reveal_delegates = {indexes}\n{path.read_text()}")
+            self.record_event("delegates", node=node.index, delegates=indexes)
+
     def _run_command(self, *arguments: str) -> None:
         subprocess.run([self.binary, *arguments], cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
 
@@ -332,6 +342,8 @@ class Network:
         if kind == "status":
             status = {key: value for key, value in json.loads(response).items() if key not in _UNRECORDED_STATUS_KEYS}
             return status | {"recent_rounds": status["recent_rounds"][-2:]} if code == 200 else status
+        if kind == "recipe" and code == 200:
+            return {"text": response.decode()}
         if code == 206:
             return {"content": response.hex()}
         if kind == "checkpoint" and code == 200:

@@ -85,6 +85,14 @@ async def vote_across_another_vote(network: Network, generator: Random) -> None:
     await wait_for_agreement(network, amendments[0])
 
 
+async def vote_on_recipe(network: Network, generator: Random) -> None:
+    """The recipe is for a past or a later round, so the next vote can replace it before it is in force."""
+    first_round, text = network.decided_round + generator.randint(0, 8), json.dumps({"id": generator.getrandbits(32)})
+    amendment = f"[recipe]\nround = {max(first_round, 1)}\ntext = '{text}'\n"
+    voters = generator.sample(network.full, network.quorum)
+    await run_with_fault(network, generator, pass_amendment(network, amendment, voters))
+
+
 async def roll_back_model(network: Network, generator: Random) -> None:
     target, voters = max(1, network.finalized_round - generator.randint(1, 3)), network.full[:]
     generator.shuffle(voters)

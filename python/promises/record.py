@@ -12,8 +12,13 @@ Event = dict[str, Any]
 WEIGHT_PREFIX_COUNT = 16384
 """The number of each fragment's weights that a record holds."""
 FULL_REPUTATION = 255
+REPAIR_SECONDS = 5
+"""The time in which a node fetches an aggregate that it has found damaged."""
 OUTAGE_STATES = {"down", "paused", "cut"}
 _DROP_DETECTION_SECONDS = 31
+_REGISTRATION_SECONDS = 5
+_CLOSING_SECONDS = 1
+"""The time from the full nodes' deadline events to the first status that shows the closing."""
 _INJECTED_ERRORS = ("too many open files", "file too large")
 
 
@@ -144,6 +149,15 @@ class Record:
         for agreed_round, amendment in sorted(self.amendments.items()):
             value = amendment.get("settings", {}).get(key, value) if agreed_round < number else value
         return value
+
+    def get_voted_recipe(self, number: int) -> str | None:
+        """Return the text that is in force in round `number`, unless that is the genesis file's."""
+        texts: dict[int, str] = {}
+        for agreed_round, amendment in sorted(self.amendments.items()):
+            if recipe := amendment.get("recipe"):
+                texts = {first_round: text for first_round, text in texts.items() if first_round <= agreed_round}
+                texts[max(recipe["round"], agreed_round + 1)] = recipe["text"]
+        return texts.get(max((first_round for first_round in texts if first_round <= number), default=0))
 
     def get_activity(self, node: int, number: int) -> Event:
         """Return the certified activity in round `number`, which is empty for an active lab that is not missing."""
@@ -284,9 +298,31 @@ class Record:
     def is_restoring(self, node: int, time: float) -> bool:
         return any(start <= time <= self.finalized[node].get_time(n) for start, n in self.list_disk_losses(node))
 
+    def get_registration_time(self, node: int, loss_time: float) -> float:
+        """Return when `node` reported its registration after the disk loss at `loss_time`, or when that was due."""
+        intervals = [i for i in self.list_intervals(node, loss_time, self.end) if i.start >= loss_time]
+        # A process that is interrupted at once leaves the registration to its successor.
+        starts = (i.start for i in intervals if i.state == "connected" and i.end - i.start > _REGISTRATION_SECONDS)
+        start = next(starts, self.end)
+        reports = (e["end"] for e in self.statuses[node] if e["start"] > start and shows_registration(e["body"]))
+        return min(next(reports, math.inf), start + _REGISTRATION_SECONDS)
+
     def may_abstain(self, node: int, number: int) -> bool:
-        """A lost disk costs the open round, and 2 more that close before the node has restarted and registered."""
-        return any(-1 <= number - loss_round <= 2 for _, loss_round in self.list_disk_losses(node))
+        """A lost disk costs the rounds through the first one that closes after the node has registered."""
+        previous_closing = min(self.closing_times.get(number - 1, math.inf), self.decided[None].get_time(number - 1))
+        return any(
+            number >= loss_round - 1 and previous_closing < self.get_registration_time(node, time) + _CLOSING_SECONDS
+            for time, loss_round in self.list_disk_losses(node)
+        )
+
+    def get_delegates(self, node: int) -> list[int]:
+        return next((event["delegates"] for event in self.by_kind["delegates"] if event["node"] == node), [])
+
+    def get_clean_exit_time(self, node: int, start: float, end: float) -> float | None:
+        """Return when the process that ran at `start` exited with 0, if that was before `end`."""
+        exits = (e for e in self.events if e["kind"] in ("exit", "kill") and e["node"] == node and e["end"] >= start)
+        first = next(exits, None)
+        return first["end"] if first and first.get("exit_code") == 0 and first["end"] < end else None
 
     def describe_context(self, node: int, start: float, end: float) -> str:
         states = " ".join(f"{i.state}[{i.start:.2f},{i.end:.2f}]" for i in self.list_intervals(node, start, end))
@@ -299,6 +335,10 @@ class Record:
         idle, stolen = (sum(event[key] for event in samples) / max(len(samples), 1) for key in ("idle", "stolen"))
         host = f"recorder lag {lag} s, slowest fsync {fsync} s, CPUs {idle:.0%} idle and {stolen:.0%} stolen"
         return f"{states}; faults {faults[-2:]}; {host}"
+
+
+def shows_registration(status: Event) -> bool:
+    return bool(status["current"] and status.get("not_signing_reason", "abstaining").startswith("abstaining"))
 
 
 def shows_deadline(status: Event) -> bool:

@@ -39,11 +39,15 @@ PROFILES: dict[str, list[Fault]] = {
         *(faults.split_with_bridge, faults.split_into_ring),
     ],
     "resources": [faults.exhaust_descriptors, faults.fail_writes],
-    "disks": [faults.erase_minority_disks, faults.restore_minority_snapshots],
+    "disks": [faults.erase_minority_disks, faults.restore_minority_snapshots, faults.erase_disks_in_turn],
+    "departures": [faults.stop_with_delegates, faults.send_departures],
     "models": [faults.crash_before_fragment_write, faults.damage_model_files],
     "long": [faults.outlast_retention, faults.move_outage, faults.drop_minority_connections, faults.restart_in_turn],
     "uploads": [faults.interrupt_uploads, faults.interrupt_receivers, faults.reset_links_during_upload],
-    "votes": [operations.vote_across_another_vote, operations.roll_back_model, operations.skip_lost_payloads],
+    "votes": [
+        *(operations.vote_across_another_vote, operations.vote_on_recipe),
+        *(operations.roll_back_model, operations.skip_lost_payloads),
+    ],
     "pins": [operations.fetch_pinned_checkpoint],
     "overload": [operations.lengthen_period, *_MAJORITY_RESTARTS, faults.cut_minority, faults.pause_minority],
 }
@@ -152,6 +156,8 @@ async def run_network(network: Network, options: Options, generator: Random) -> 
         if node.weight:
             network.spawn_task(clients.run_trainer(network, node, clients.Workload(options.seed, options.early_share)))
     profile = [FAULTS[name] for name in options.faults] or PROFILES[options.profile]
+    if faults.stop_with_delegates in profile:
+        network.configure_delegates()
     plan: list[Fault] = []
     while await wait_for_recovery(network) and network.get_time() < options.seconds:
         plan = plan or generator.sample(profile, len(profile))

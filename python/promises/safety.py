@@ -1,5 +1,6 @@
 """Checks that answers are certified, consistent and durable. Each yields whether an assertion holds, and its subject."""
 
+import hashlib
 import json
 import math
 import operator
@@ -10,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from jinhollow_verify import InvalidDocumentError, parse_genesis, verify_document
 from jinhollow_verify.documents import encode_activity
 from jinhollow_verify.encoding import compute_hash, encode_prefix
-from promises.record import FULL_REPUTATION, WEIGHT_PREFIX_COUNT, Event, Record, Timeline, get_verdict
+from promises.record import FULL_REPUTATION, REPAIR_SECONDS, WEIGHT_PREFIX_COUNT, Event, Record, Timeline, get_verdict
 from promises.updates import decode_values, quantize_values
 
 Assertions = Iterator[tuple[bool, Event | str]]
@@ -20,7 +21,6 @@ REPUTATION_RECOVERY = 8
 MAX_PAID_HARM = 127
 MAX_FREE_HARM = 64
 """A greater harm caps the reputation."""
-REPAIR_SECONDS = 5
 _STATEMENT_HASHES = (
     "previous_digest",
     "table_root",
@@ -135,26 +135,18 @@ def check_durability(record: Record) -> Assertions:
 
 def is_repairing(record: Record, request: Event) -> bool:
     """Return whether damaged model files excuse the answer: until the node is current, or has had time to fetch them."""
-    times = [
-        e["end"] for e in record.by_kind["model_damage"] if e["node"] == request["node"] and e["end"] < request["end"]
-    ]
-    if not times:
-        return False
-    if request["code"] == 404:
-        statuses = [
-            e for e in record.statuses[request["node"]] if times[-1] < e["start"] and e["end"] < request["start"]
-        ]
+    node, number = request["node"], request["round"]
+    damages = [e for e in record.by_kind["model_damage"] if e["node"] == node and e["end"] < request["end"]]
+    if request["code"] == 404 and damages:
+        statuses = [e for e in record.statuses[node] if damages[-1]["end"] < e["start"] and e["end"] < request["start"]]
         return not request["is_current"] and not any(event["body"]["current"] for event in statuses)
+    times = [damage["end"] for damage in damages if f"aggregate-{number}" in damage["files"]]
+    if not times or (request["kind"], request["code"]) != ("contributions", 503):
+        return False
     # The first request finds the damage of an aggregate, and does not wait for the repair.
-    return (
-        request["code"] == 503
-        and request["kind"] == "contributions"
-        and not any(
-            (event["node"], event["round"], event["code"]) == (request["node"], request["round"], 503)
-            and times[-1] < event["start"] < request["start"] - REPAIR_SECONDS
-            for event in record.by_kind["contributions"]
-        )
-    )
+    earlier = [e for e in record.by_kind["contributions"] if (e["node"], e["round"]) == (node, number) and e["code"]]
+    first_time = next((event["start"] for event in earlier if event["start"] > times[-1]), request["start"])
+    return request["start"] < first_time + REPAIR_SECONDS or not record.is_connected(node, first_time, request["start"])
 
 
 def is_retained(record: Record, request: Event) -> bool:
@@ -348,7 +340,7 @@ def check_period(record: Record) -> Assertions:
 
 
 def check_activity(record: Record) -> Assertions:
-    """A lab is inactive only after 30 consecutive `missing` entries, and until its next accept."""
+    """A lab is inactive only after 30 consecutive `missing` entries or its departure notice, and until its next accept."""
     for number in sorted(record.documents):
         if number > 1 and number - 1 not in record.documents:
             continue
@@ -364,7 +356,20 @@ def check_activity(record: Record) -> Assertions:
                 is_inactive &= verdict != "accept"
                 expected = is_inactive, count + 1 if verdict == "missing" and not is_inactive else 0
             actual = after.get("inactive", False), after.get("missing_rounds", 0)
+            if has_sent_departure(record, node, number) and not is_inactive:
+                record.tallies["departures counted" if actual == (False, 30) else "departures not counted"] += 1
+                expected = actual if actual == (False, 30) else expected
             yield actual == expected, f"round {number} gives node {node} the activity {after}, expected {expected}"
+
+
+def has_sent_departure(record: Record, node: int, number: int) -> bool:
+    """A request without the answer 200 can have sent the notice of any round that was open meanwhile."""
+    start, end = record.decided[None].get_time(number - 1) - 1, record.decided[None].get_time(number)
+    return any(
+        event["body"]["round"] == number if event["code"] == 200 else event["start"] < end and event["end"] > start
+        for event in record.by_kind["departure"]
+        if event["node"] == node
+    )
 
 
 def check_amendments(record: Record) -> Assertions:
@@ -385,6 +390,22 @@ def check_amendments(record: Record) -> Assertions:
         if record.is_skipped(number):
             voters = {event["node"] for event in record.by_kind["skip"] if event["round"] == number}
             yield len(voters) >= record.quorum, f"round {number} was skipped at the request of {voters}"
+
+
+def check_recipes(record: Record) -> Assertions:
+    """The status names the recipe that the votes give its round, and a node serves that of every finalized round."""
+    initial_hash = record.list_replies("status")[0]["body"].get("recipe_hash")
+    for event in record.list_replies("status"):
+        if (status := event["body"])["finalized_round"] in record.documents:
+            text = record.get_voted_recipe(status["round"])
+            expected = hashlib.sha256(text.encode()).hexdigest() if text else initial_hash
+            yield status.get("recipe_hash") == expected, event
+    for event in record.by_kind["recipe"]:
+        node, text = event["node"], record.get_voted_recipe(event["round"])
+        if event["code"] and event["round"] <= record.finalized[node].get_round_before(event["start"]):
+            record.tallies["compared recipes"] += text is not None
+            is_excused = record.is_restoring(node, event["end"]) or "stopping" in record.get_request_states(event)
+            yield event["body"].get("text") == text or (event["code"] != 200 and is_excused), event
 
 
 def compute_dot_product(left: Sequence[float], right: Sequence[float]) -> float:

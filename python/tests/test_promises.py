@@ -75,6 +75,7 @@ DOCTORINGS: dict[Check, Callable[[Record], None]] = {
     safety.check_activity: lambda record: update_all(
         list_documents(record), activity=[{"participant": NODE, "inactive": True}]
     ),
+    safety.check_recipes: lambda record: record.statuses[NODE][-1]["body"].update(finalized_round=1, recipe_hash="00"),
     safety.check_amendments: lambda record: update_all(list_documents(record), amendment="unban = [1]"),
     safety.check_model_inputs: exclude_update,
     liveness.check_timely_updates: exclude_update,
