@@ -64,8 +64,14 @@ func (s *Signer) ServeCall(now time.Duration, peer genesis.Participant, data []b
 		return nodepb.Encode(&nodepb.SignerReply{KeyCheck: s.serveKeyCheck(peer, nonce)}), nil
 	}
 	registration, err := certificate.Decode(request.GetRegistration(), certificate.ReadRegistration)
-	if err != nil || registration.Participant != peer || registration.Verify(s.head.Config) != nil {
-		return nil, fmt.Errorf("the request has neither a nonce nor a valid registration of participant %d", peer)
+	if err != nil || registration.Participant != peer {
+		return nil, fmt.Errorf("the request has neither a nonce nor a registration of participant %d", peer)
+	}
+	if err := registration.Verify(s.head.Config); err != nil {
+		if registration.Round != s.head.CertifiedRound+1 { // That round may have another roster.
+			return nodepb.Encode(new(nodepb.SignerReply)), nil
+		}
+		return nil, err
 	}
 	return nodepb.Encode(&nodepb.SignerReply{Registration: s.serveRegistration(registration)}), nil
 }

@@ -463,3 +463,16 @@ func TestRestartsDoNotHideTheRegistrationOfACopy(t *testing.T) {
 		}
 	}
 }
+
+// A registration can be in transit while its lab is removed or gets another key.
+func TestRegistrationOfAnotherRosterIsIgnoredWithoutAnAccusation(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	for round, isFaulty := range map[uint64]bool{3: false, 4: true, 5: false} {
+		registration := certificate.Registration{Round: round, Generation: 1, Session: 1}.Sign(c.Config.NetworkID, c.Keys[2])
+		request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: registration.Append(nil)}})
+		response, err := c.peers[1].ServeCall(c.Now(), 0, request)
+		if (err != nil) != isFaulty || len(response) > 0 || c.peers[1].registrar.getLab(0).latest.Round > 0 {
+			t.Errorf("round %d: got the response %x and the error %v, expected no effect, and an error: %t", round, response, err, isFaulty)
+		}
+	}
+}

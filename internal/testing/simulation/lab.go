@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -78,7 +79,9 @@ func (n *node) injectHeader(header certificate.Header) {
 // injectChange gives the node a proposal, as its operator does.
 func (n *node) injectChange(change certificate.Change) {
 	n.host.After(0, func() {
-		if err := n.storage.proposals.Add(change); err != nil {
+		// A round can end before its last proposal is due, with a change that conflicts with it.
+		err := n.storage.proposals.Add(change)
+		if _, isConflict := errors.AsType[*genesis.ConflictError](err); err != nil && !isConflict {
 			n.fail("node %d refuses a valid proposal: %v", n.id, err)
 		}
 		_ = n.replica.SaveRecords(n.Now()) // It has recorded the disk failure.
