@@ -85,7 +85,9 @@ def has_crashed(record: Record, node: int, number: int) -> bool:
 def get_advised_time(record: Record, node: int, number: int, time: float) -> float | None:
     """Return the time by which `node` had last advised before `time` to publish, unless that was always over."""
     statuses = [e for e in record.statuses[node] if e["end"] <= time and e["body"]["round"] == number]
-    times = [e["end"] + e["body"]["seconds_to_publish"] for e in statuses if e["body"]["seconds_to_publish"] > 0]
+    # A node that is not current has not sampled the deadline, so docs/guarantees.md promises nothing of its advice.
+    advice = [(e["end"], e["body"]["seconds_to_publish"]) for e in statuses if e["body"]["current"]]
+    times = [end + seconds for end, seconds in advice if seconds > 0]
     return times[-1] if times else None
 
 
