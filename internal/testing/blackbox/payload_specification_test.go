@@ -138,11 +138,7 @@ func (id updateID) generatePieces(stripeCount int) []piece {
 func addValueProofs(pieces []piece) {
 	nodes := slices.Repeat([]hexBytes{zeroHash[:16]}, 1<<bits.Len(uint(len(pieces)-1)))
 	for stripe, p := range pieces {
-		records := binary.LittleEndian.AppendUint64([]byte{0}, p.computeFingerprintTerm(stripe, len(pieces)))[:7]
-		for index, b := range p.blocks[:min(len(p.blocks), 64)] {
-			records = append(records, encodeFields(binary.LittleEndian, uint32(index), uint8(b.code), b.encodePlanes())...)
-		}
-		nodes[stripe] = hashFields(records)[:16]
+		nodes[stripe] = hashFields("\x00", encodeFields(binary.LittleEndian, p.sumProducts(stripe, len(pieces))))[:16]
 	}
 	for level := 0; len(nodes) > 1; level++ {
 		for stripe := range pieces {
@@ -175,18 +171,20 @@ func (p piece) encodePlaintext(memberCount int) []byte {
 	return encodeFields(binary.LittleEndian, data, p.valueProof, p.encodeTrailer(memberCount))
 }
 
-func (p piece) computeFingerprintTerm(stripe, stripeCount int) (sum uint64) {
+// sumProducts returns the sums of the folded products, which is the fingerprint term, of their high halves and of their low halves.
+func (p piece) sumProducts(stripe, stripeCount int) (sums [3]uint64) {
 	foldProduct := func(first, second uint64) uint64 {
 		high, low := bits.Mul64(first, second)
 		return high ^ low
 	}
 	for index, b := range p.blocks {
 		planes, position := b.encodePlanes(), uint64((index*stripeCount+stripe)<<8|b.code)
-		sum += foldProduct(
+		high, low := bits.Mul64(
 			foldProduct(planes[0]^0xa0761d6478bd642f, planes[1]^0xe7037ed1a0b428db),
 			foldProduct(planes[2]^0x8ebc6af09c88c6e3, position^0x589965cc75374cc3))
+		sums = [3]uint64{sums[0] + (high ^ low), sums[1] + high, sums[2] + low}
 	}
-	return sum
+	return sums
 }
 
 // sumNode is a hash whose last 6 bytes are replaced by a sum of fingerprint terms.
@@ -224,7 +222,7 @@ func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes
 	segmentSize := (largestSize + segmentCount - 1) / segmentCount
 	var nodes []sumNode
 	for stripe, p := range pieces {
-		data, term := c.encryptPiece(id, sealKey, stripe, p), p.computeFingerprintTerm(stripe, len(pieces))
+		data, term := c.encryptPiece(id, sealKey, stripe, p), p.sumProducts(stripe, len(pieces))[0]
 		for range segmentCount {
 			size := min(segmentSize, len(data))
 			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-segment", uint32(len(nodes)), data[:size])))
