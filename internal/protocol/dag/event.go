@@ -5,6 +5,7 @@ package dag
 
 import (
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -110,6 +111,9 @@ func FindEndorsed(endorsements []Endorsement, stripe int) lattice.Bits {
 
 // GetEndorsements returns all that the chain endorses, as entries with disjoint stripes. The caller must not modify them.
 func (e *Event) GetEndorsements() []Endorsement { return e.getVerdicts().endorsed }
+
+// GetEndorsedStripes returns the stripes of GetEndorsements.
+func (e *Event) GetEndorsedStripes() availability.StripeSet { return e.getVerdicts().endorsedStripes }
 
 // GetEndorsingEventCount returns the number of the chain's events that carry endorsements or approvals.
 func (e *Event) GetEndorsingEventCount() int { return int(e.getVerdicts().endorsingEventCount) }

@@ -12,6 +12,7 @@ import (
 // chainVerdicts accumulates the verdicts of an event and its self-ancestors. It is immutable, and a function of the event's hash.
 type chainVerdicts struct {
 	endorsed                               []Endorsement // with disjoint stripes
+	endorsedStripes                        availability.StripeSet
 	approved, refused                      lattice.Bits
 	endorsingEventCount, verdictEventCount int32
 }
@@ -75,7 +76,7 @@ func (v chainVerdicts) add(body *Body, space *lattice.Space) *chainVerdicts {
 		v.endorsingEventCount++
 	}
 	for _, endorsement := range body.Endorsements {
-		v.endorsed = mergeEndorsement(v.endorsed, endorsement)
+		v.endorsed, v.endorsedStripes = mergeEndorsement(v.endorsed, endorsement), v.endorsedStripes|endorsement.Stripes
 	}
 	if body.Approvals != nil {
 		v.approved = uniteBits(body.Approvals, v.approved)

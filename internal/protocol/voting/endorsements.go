@@ -12,7 +12,7 @@ func GetApprovalThreshold(creatorCount int) int { return creatorCount/2 + 1 }
 
 // findAcceptable returns the slots of candidates for which frontier sees threshold approvals, and enough
 // endorsements of every stripe.
-func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidates lattice.Bits, threshold int) lattice.Bits {
+func findAcceptable(counter *cutCounter, frontier dag.Frontier, candidates lattice.Bits, threshold int) lattice.Bits {
 	acceptable := candidates.Clone()
 	if acceptable.IsEmpty() {
 		return acceptable
@@ -32,16 +32,7 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 	if acceptable.IsEmpty() {
 		return acceptable
 	}
-	counter.Load(frontier, acceptable.Clone())
-	// A cut that sees another one has only the candidates which that has rejected, mostly for the same stripe.
-	stripeCount, firstStripe := counter.layout.GetStripeCount(), counter.lastFailedStripe
-	for offset := 0; offset < stripeCount && !acceptable.IsEmpty(); offset++ {
-		stripe := (firstStripe + offset) % stripeCount
-		if unendorsed := counter.FindUnendorsed(stripe, acceptable); !unendorsed.IsEmpty() {
-			acceptable.RemoveAll(unendorsed)
-			counter.lastFailedStripe = stripe
-		}
-	}
+	counter.removeUnendorsed(frontier, acceptable)
 	return acceptable
 }
 
@@ -58,62 +49,43 @@ func countMisses(counts []lattice.Counter, slots, set lattice.Bits) (hasMiss boo
 
 // EndorsementCounter applies a Layout's thresholds to the endorsements that one frontier sees.
 type EndorsementCounter struct {
-	layout     *availability.Layout
-	frontier   dag.Frontier
-	candidates lattice.Bits
-	holders    []holder // by creator
+	layout   *availability.Layout
+	frontier dag.Frontier
+	// endorsedStripes and endorsements hold, by creator, the results of the methods of frontier's events.
+	endorsedStripes []availability.StripeSet
+	endorsements    [][]dag.Endorsement
 	// endorserCounts holds, by stripe, the number of creators that endorse any participant.
-	endorserCounts   [genesis.MaxStripes]int
-	misses           []lattice.Counter // by word of slots
-	lastFailedStripe int
+	endorserCounts [genesis.MaxStripes]int
+	misses         []lattice.Counter // by word of slots
 }
 
-// holder has the stripes for which a creator endorses any participant, and those for which it endorses every candidate.
-type holder struct {
-	endorsed, complete availability.StripeSet
-	// endorsements is the immutable result of Event.GetEndorsements from which they were computed.
-	endorsements []dag.Endorsement
-}
-
-// NewEndorsementCounter returns a counter that needs Load.
+// NewEndorsementCounter returns a counter of the empty frontier.
 func NewEndorsementCounter(layout *availability.Layout, space *lattice.Space) *EndorsementCounter {
 	count := layout.GetNodeCount()
-	return &EndorsementCounter{layout: layout, frontier: make(dag.Frontier, count), holders: make([]holder, count), misses: make([]lattice.Counter, len(space.NewBits()))}
+	return &EndorsementCounter{
+		layout: layout, frontier: make(dag.Frontier, count), endorsedStripes: make([]availability.StripeSet, count),
+		endorsements: make([][]dag.Endorsement, count), misses: make([]lattice.Counter, len(space.NewBits())),
+	}
 }
 
-// Load prepares c for frontier and subsets of candidates, which must not change afterwards.
-// Successive frontiers mostly see the same verdicts, so it keeps the holders that are unchanged.
-func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits) {
-	if c.candidates == nil || !candidates.IsSubset(c.candidates) {
-		clear(c.holders)
-		clear(c.frontier)
-		clear(c.endorserCounts[:])
-		c.candidates = candidates
-	}
+// Load makes c count the endorsements of frontier.
+func (c *EndorsementCounter) Load(frontier dag.Frontier) {
 	for creator, event := range frontier {
-		if event == c.frontier[creator] {
-			continue
+		if event != c.frontier[creator] {
+			c.loadEvent(creator, event)
 		}
-		c.frontier[creator] = event
-		endorsements, previous := event.GetEndorsements(), c.holders[creator]
-		if len(endorsements) == len(previous.endorsements) && (len(endorsements) == 0 || &endorsements[0] == &previous.endorsements[0]) {
-			continue
-		}
-		current := holder{endorsements: endorsements}
-		for _, endorsement := range endorsements {
-			current.endorsed |= endorsement.Stripes
-			if c.candidates.IsSubset(endorsement.Participants) {
-				current.complete |= endorsement.Stripes
-			}
-		}
-		for stripe := range (current.endorsed &^ previous.endorsed).All() {
-			c.endorserCounts[stripe]++
-		}
-		for stripe := range (previous.endorsed &^ current.endorsed).All() {
-			c.endorserCounts[stripe]--
-		}
-		c.holders[creator] = current
 	}
+}
+
+func (c *EndorsementCounter) loadEvent(creator int, event *dag.Event) {
+	previous, current := c.endorsedStripes[creator], event.GetEndorsedStripes()
+	for stripe := range (current &^ previous).All() {
+		c.endorserCounts[stripe]++
+	}
+	for stripe := range (previous &^ current).All() {
+		c.endorserCounts[stripe]--
+	}
+	c.frontier[creator], c.endorsedStripes[creator], c.endorsements[creator] = event, current, event.GetEndorsements()
 }
 
 // FindUnendorsed returns those of slots for which stripe has no depth k at which Threshold(k) of its first k holders endorse.
@@ -122,12 +94,7 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 	if c.endorserCounts[stripe] < c.layout.GetThreshold(c.layout.GetMinDepth()) || remaining.IsEmpty() {
 		return remaining
 	}
-	order := c.layout.GetOrder(stripe)
-	maxSlack, areCompleteHoldersEnough := c.findMaxSlack(stripe)
-	if areCompleteHoldersEnough {
-		clear(remaining)
-		return remaining
-	}
+	order, maxSlack := c.layout.GetOrder(stripe), c.findMaxSlack(stripe)
 	// The holders that do not endorse are counted, because they are few. open holds the slots that have neither passed nor failed.
 	clear(c.misses)
 	open, endorserCount, bestSlack, incompleteCount := slots.Clone(), 0, -1, 0
@@ -135,9 +102,9 @@ func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) latt
 		open = open[:len(open)-1]
 	}
 	for rank := 0; bestSlack < maxSlack; rank++ {
-		if holder := &c.holders[order[rank]]; holder.endorsed.Contains(stripe) {
+		if creator := order[rank]; c.endorsedStripes[creator].Contains(stripe) {
 			endorserCount++
-			if !holder.complete.Contains(stripe) && countMisses(c.misses, open, dag.FindEndorsed(holder.endorsements, stripe)) {
+			if countMisses(c.misses, open, dag.FindEndorsed(c.endorsements[creator], stripe)) {
 				if incompleteCount++; incompleteCount%(maxSlack+1) == 0 && !c.dropFailed(open, maxSlack) {
 					break
 				}
@@ -170,24 +137,16 @@ func (c *EndorsementCounter) dropFailed(slots lattice.Bits, maxSlack int) bool {
 	return !slots.IsEmpty()
 }
 
-// findMaxSlack returns the most by which the endorsers of stripe exceed the threshold of any depth, or -1. It stops early if the
-// holders that endorse every candidate are enough, which needs no count by slot.
-func (c *EndorsementCounter) findMaxSlack(stripe int) (maxSlack int, areCompleteHoldersEnough bool) {
-	maxSlack, endorserCount, completeCount := -1, 0, 0
+// findMaxSlack returns the most by which the endorsers of stripe exceed the threshold of any depth, or -1.
+func (c *EndorsementCounter) findMaxSlack(stripe int) int {
+	maxSlack, endorserCount := -1, 0
 	for rank, creator := range c.layout.GetOrder(stripe) {
-		if holder := &c.holders[creator]; holder.endorsed.Contains(stripe) {
-			if endorserCount++; holder.complete.Contains(stripe) {
-				completeCount++
-			}
-		}
+		endorserCount += int(c.endorsedStripes[creator] >> stripe & 1)
 		threshold := c.layout.GetThreshold(rank + 1)
-		if maxSlack = max(maxSlack, endorserCount-threshold); completeCount >= threshold {
-			return maxSlack, true
-		}
 		// Greater depths need no fewer.
-		if c.endorserCounts[stripe]-threshold <= maxSlack && rank >= c.layout.GetMinDepth() {
+		if maxSlack = max(maxSlack, endorserCount-threshold); c.endorserCounts[stripe]-threshold <= maxSlack && rank >= c.layout.GetMinDepth() {
 			break
 		}
 	}
-	return maxSlack, false
+	return maxSlack
 }

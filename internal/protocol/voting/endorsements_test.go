@@ -31,17 +31,15 @@ func TestUnendorsedSlotsMatchTheDefinitionInLargeLayouts(t *testing.T) {
 		for rank, creator := range layout.GetOrder(stripe) {
 			if rank < depth && random.Float64() < endorserShare {
 				endorsed := drawSlots([]float64{1, density, density}[random.IntN(3)])
-				counter.holders[creator] = holder{endorsed: 1 << stripe, endorsements: []dag.Endorsement{{Stripes: 1 << stripe, Participants: endorsed}}}
-				if counter.endorserCounts[stripe]++; candidates.IsSubset(endorsed) {
-					counter.holders[creator].complete = 1 << stripe
-				}
+				counter.endorsedStripes[creator], counter.endorsements[creator] = 1<<stripe, []dag.Endorsement{{Stripes: 1 << stripe, Participants: endorsed}}
+				counter.endorserCounts[stripe]++
 			}
 		}
 		unendorsed := counter.FindUnendorsed(stripe, candidates)
 		for slot := range lattice.Slot(participantCount) {
 			isExpected, count := candidates.Has(slot), 0
 			for rank, creator := range layout.GetOrder(stripe) {
-				if dag.FindEndorsed(counter.holders[creator].endorsements, stripe).Has(slot) {
+				if dag.FindEndorsed(counter.endorsements[creator], stripe).Has(slot) {
 					count++
 				}
 				isExpected = isExpected && count < layout.GetThreshold(rank+1)

@@ -18,7 +18,7 @@ import (
 // Evaluator holds the votes of one Graph.
 type Evaluator struct {
 	graph   *dag.Graph
-	counter *EndorsementCounter
+	counter *cutCounter
 	quorum  int
 	// votes is indexed by Event.Index. It holds the estimate of a witness of an
 	// even layer, and what a witness of an odd layer strongly sees.
@@ -42,7 +42,7 @@ type wave struct {
 func NewEvaluator(graph *dag.Graph, layout *availability.Layout) *Evaluator {
 	space := graph.Space
 	e := &Evaluator{
-		graph: graph, counter: NewEndorsementCounter(layout, space), quorum: graph.Config.Quorum(), ranks: map[int][]int{},
+		graph: graph, counter: newCutCounter(layout, graph), quorum: graph.Config.Quorum(), ranks: map[int][]int{},
 		decided: space.NewBuilder(), builder: space.NewBuilder(), ownView: space.NewBuilder(),
 	}
 	for slot := range space.GetSlotCount() {

@@ -131,7 +131,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 		body.Headers = []certificate.Header{d.newHeader(lattice.Slot(slot), 0)}
 	}
 	if draft.SelfParent != nil && draft.SelfParent.GetLayerCount() == 0 {
-		endorsement := dag.Endorsement{Stripes: d.counter.layout.GetStripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
+		endorsement := dag.Endorsement{Stripes: d.counter.common.layout.GetStripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
 		for slot := range draft.SelfParent.View.AtLeast(lattice.Accept).All() {
 			if slot < d.Space.GetChangeSlot() && d.random.IntN(4) > 0 {
 				endorsement.Participants.Add(slot)
@@ -211,7 +211,7 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 	// The seeds from dagCount on have protocol version 1.
 	for seed := range uint64(*dagCount + *dagCount/5) {
 		d := newRandomDAG(t, seed)
-		rules := naiveRules{config: d.Config, layout: d.counter.layout, round: 1}
+		rules := naiveRules{config: d.Config, layout: d.counter.common.layout, round: 1}
 		for _, r := range []*replica{d.replica, d.replay(t), d.replay(t)} {
 			for _, slot := range d.slots {
 				for _, event := range r.GetEvents() {
