@@ -42,6 +42,15 @@ So **the targets are missed, and no gain is shown.** `600-ordinary-day` simulate
 
 **What stands in the way.** Each creator signs 13 times per round, and each of its two witnesses names up to 600 parents, whose hashes take 19 kB. Halving the cost needs fewer of those by design.
 
+## The votes of the cuts
+
+On separate machines the decision followed the cuts by 3.2 to 3.5 s under load, and by 1.2 s in an empty round. The nodes' fsyncs show one wave: confirms after about 1.5 s, and signatures 1.3 s later.
+Five profiles have 0.6 to 0.7 CPU-seconds per round in `AddWitness`. The cuts are nearly simultaneous, so none sees another, and every node counted 64 stripes for each of 570 cuts.
+That runs on the event loop while the aggregation halves its speed, and a relay forwards a confirm only after it has evaluated all its cuts. The simulator does not charge this time.
+
+Endorsements only accumulate, so the results for the least of all cuts' frontiers hold for each cut. A cut now counts only the pieces that are unendorsed there.
+In one simulation each of `600-uneven-hosts`, `AddWitness` fell from 168 to 42 CPU-seconds. Half of the rest counts approvals. The gain on real hosts was not measured.
+
 ## Three failures together
 
 | Simulation at true size, one seed, 5 cores | Sync time | Timely honest updates | Wall time; memory |

@@ -99,3 +99,17 @@ A forger loses only the links on which it has forged, and does so at the peak. S
 
 [The latest run of 150 real nodes](../../docs/performance.md#floods) broke promise 4 in round 1 under `frame`, and did not finish that round under `fork_bomb`.
 `TestLaterRoundWithForgersTakesAtMostAFifthLonger` is expected to fail.
+
+## `fork_bomb` has become worse
+
+Round 1 on 150 real nodes, with four networks side by side on 8 cores each. The host was busier during the last two rows.
+
+| Code | Sync time, s | Events |
+|---|---|---|
+| "Update the known issues, and fix a race in a test of the disk use" | 50, 49 | 2,040; 2,073 |
+| "Count a cut's endorsements only where the common frontier of all cuts lacks them", beside it | 58, 82 | 6,643; 26,252 |
+| And no other-parents in events that carry only registrations | 77, over 90 | 19,456 |
+| And forkers stay holders until they lag | 75, over 90 | 17,875 |
+
+The bombs enter the DAGs, and the vote then takes over 30 s. The cause was not found, and neither of the last two changes was kept. 100 simulated nodes at `cpu_speed = 0.02` do not show it.
+One suspect was removed without a further run: pending events had raised the debt that a carrier may have before it is throttled.

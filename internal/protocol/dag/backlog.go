@@ -52,9 +52,13 @@ func (b *Backlog) Len() int { return b.length }
 // IsBehind reports whether the last Process has left envelopes.
 func (b *Backlog) IsBehind() bool { return b.buffer.isBehind }
 
-// CountUnadmittedBytes returns the size of the pending events, and of the queued envelopes that claim to be the next event of a chain.
+// CountUnadmittedBytes returns the size of the queued envelopes that claim to be the next event of a chain, and of the pending
+// events. After a fork it omits the latter, which may belong to a fork bomb that is never admitted.
 func (b *Backlog) CountUnadmittedBytes() int {
 	byteCount := b.continuingBytes
+	if b.graph.forkerCount > 0 {
+		return byteCount
+	}
 	for _, pendingBytes := range b.buffer.pendingBytes {
 		byteCount += pendingBytes
 	}
