@@ -30,7 +30,7 @@ Each row adds to the one above. **With errors** multiplies each first speed by a
 | At the cut a node no longer completes a stripe of which it has an eighth | 19.2 | 21.4 | 51 |
 | The second plan, with the other corrections below | 19.1 | 20.6 | 50 to 53 |
 
-The last two changes to the tolerances were run only with errors, or on other scenarios.
+With the final tolerances the first column is 19.6.
 
 | Change | Case | Before | After |
 |---|---|---|---|
@@ -40,6 +40,22 @@ The last two changes to the tolerances were run only with errors, or on other sc
 
 Adjacent liars are the majority of most of their stripes, so "the most frequent root" gave every node another set of failed attesters, and another plan.
 After a freeze, the substitutes spread the incomplete updates of the frozen labs rank by rank, and each step restarted their timeouts.
+
+## The second real run
+
+With the plan, the real rounds took 26.6 and 23.0 s against 23.7 and 21.7 s, on busier hosts, with 1.3 instead of 1.6 GB. The fast nodes had their planned stripes 8 s after the last publish, and idled for 5 s:
+substitution beyond the plan had a budget of a 32nd of a stripe while the median holder made progress. A node that has its active pieces now has no budget, once the median holder has half of its own.
+
+| Variant; errors of both speeds | Rates of that run, sigma 0.25 | Uneven hosts, sigma 0.2 | Received |
+|---|---|---|---|
+| With the budget | 20.5 | 21.8 | 63; 56 |
+| **Without it for an idle node** | 18.9 | 20.5, without the condition on the median | 70; 65 |
+| And its reach grows from when it is idle | | 20.5 | 68, and 105 at the busiest node |
+| And it completes a stripe of which it has an eighth | | 20.9 | 71 |
+| And the cut replaces holders that have endorsed under four fifths | 19.2 | | 71 |
+
+Without the condition on the median, the ordinary day and quarters of `freeze` and `censor` changed by at most 0.1 s. In the real run the decision also followed the cut by 3 s, while the holders aggregated with all their CPU time.
+The simulator takes 0.8 s, and further stripes add to that work.
 
 ## Wrong guesses
 

@@ -317,18 +317,17 @@ func (h *holders) readEndorsements(now time.Duration) {
 			budget -= (h.entries[index].stored &^ (h.activeChunks | h.auditChunks | h.relayed[index] | h.entries[index].declined)).Count()
 		}
 	}
-	// More than f holders may be slow without lagging. In the second half of the grace period, a node that has all its active
-	// pieces therefore substitutes without a budget, once the planned holders should have them.
+	// More than f holders may be slow without lagging. A node that has all its active pieces therefore substitutes without a budget
+	// once the median holder has half of its own, and in the second half of the grace period also extends its reach.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
 	isUrgent := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2
-	startedAt, _ := h.speedMeter.start.Get()
-	isPlanOverdue := now >= startedAt+h.planDuration
+	isAhead := h.hasActivePieces && 2*h.samples[0].medianEndorsedCount >= h.labCount
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {
 		e := &h.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
-		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isUrgent && isPlanOverdue) {
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isAhead || isUrgent) {
 			// The reach has no bound, because any node may be the only path between holders. Little time may be left for an idle update.
 			busyAt := h.busyAt
 			if isUrgent && (now >= e.progressAt+timeout || h.isAuditBlocked) {
