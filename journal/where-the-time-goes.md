@@ -89,3 +89,8 @@ All 197 connected honest labs had their updates accepted, and the model 35.6 s a
 A node received 2.3 GB and used 56 CPU-seconds. Under half of the weight was accepted, so the model did not move.
 
 The checker first reported that cut-off nodes had finalized the round. The hosts had ended the partition over 3.8 s, and every such decision followed the first of those ends, through a node that reached both sides. The checker now ends an isolation there.
+
+## Idle holders start at once
+
+**Question for separate machines.** Idle holders had been limited to 1/32 of a stripe, and evaluating the cuts took 0.65 s of each event loop. Do the two fixes shorten the real round? The hosts differ
+from run to run, so the first run's code follows on the same ones.
