@@ -99,6 +99,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [sync-floor](sync-floor.md) | Sync time against its floor, after the exact audit |
 | [timing](timing.md) | One schedule for all timers |
 | [transport](transport.md) | Transport |
+| [unequal-multilingual-labs](unequal-multilingual-labs.md) | Scores of unequal labs with several languages |
 | [update-bits](update-bits.md) | Updates of 1, 2 or 3 bits |
 | [upgrade](upgrade.md) | One new protocol version |
 | [upload-window](upload-window.md) | Segments and the send window |

@@ -87,7 +87,9 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 // Training on other data may oppose them, but responds in the same way or not measurably.
 func (c *comparison) measureInversion(lab *change) float64 {
 	inversion := -max(lab.response, lab.innovationResponse) / max(c.typical.response, c.getChanceResponse(lab))
-	return clamp(3*(inversion-0.2), -0.6, 1.5)
+	// The momentum of a lab with very few steps responds so late that it opposes the others. It changes far less than a flip does.
+	const minChangeRatio = 0.6
+	return clamp(min(3*(inversion-0.2), 5*(c.getChangeRatio(lab)-minChangeRatio)), -0.6, 1.5)
 }
 
 // measureReversal finds an update that opposes the lab's own earlier ones, where the typical lab follows its own. Those are a lab's
@@ -123,12 +125,13 @@ func (c *comparison) measureNoise(lab *change) float64 {
 
 // measureReplay finds an update that nearly repeats an earlier one of any lab, where the typical update does not.
 func (c *comparison) measureReplay(lab *change) float64 {
-	const fullEvidence, minSteadyDrift = 0.015, 1.2
+	const fullEvidence, minSteadyDrift, maxSteadyDrift = 0.015, 1.2, 1.5 * driftCycles
 	limit := min(maxReplayDistance, c.typical.distance/4)
 	// On a model that hardly moves, an honest lab with a fixed batch order repeats its earlier epochs.
 	isUnresponsive := c.typical.response > c.getNoise() && lab.response < c.typical.response/2
 	// A slow lab whose language the model ignores changes as little, but drifts steadily. A replay stays near its source, or has just begun.
-	isDrifting := lab.drift >= minSteadyDrift && lab.drift <= driftCycles
+	// The drift exceeds driftCycles while the lab slows down.
+	isDrifting := lab.drift >= minSteadyDrift && lab.drift <= maxSteadyDrift
 	anomaly := -1.0
 	for age, round := range c.history {
 		if age > 0 && !isUnresponsive {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,6 +21,8 @@ type updateParts struct {
 	round    int
 	// earlier holds the lab's earlier updates, and others the round's updates of the labs before it.
 	earlier, others [][]float32
+	// firstLabPrevious is the update of lab 0 in the previous round, or nil.
+	firstLabPrevious []float32
 }
 
 func (p updateParts) combine(common, response, own, noise float32) []float32 {
@@ -93,7 +96,21 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 			}
 			return p.disguise(p.earlier[p.round-1], 1, []float32{0.3, 0.14}[min(p.round/3, 1)])
 		}, isPaid: true},
-		"small batches": {getUpdate: func(p updateParts) []float32 { return p.trainOn(1, 0.6, 0.3, 3) }, isPaid: true},
+		"ignored language whose updates converge": {getUpdate: func(p updateParts) []float32 {
+			if p.round == 0 {
+				return p.combine(-0.5, 0, 1.6, 0)
+			}
+			return p.disguise(p.earlier[p.round-1], 1, float32(2/math.Pow(1.7, float64(p.round))))
+		}, isPaid: true},
+		"momentum that lags behind a faster lab": {getUpdate: func(p updateParts) []float32 {
+			values := p.trainOn(-1, 0, 1.6, 0)
+			for index, value := range p.firstLabPrevious {
+				values[index] += value
+			}
+			return values
+		}, isPaid: true},
+		"momentum that opposes the response": {getUpdate: func(p updateParts) []float32 { return p.trainOn(-0.5, -0.2, 1.6, 0.3) }, isPaid: true},
+		"small batches":                      {getUpdate: func(p updateParts) []float32 { return p.trainOn(1, 0.6, 0.3, 3) }, isPaid: true},
 		"fixed batch order on a model that hardly moves": {getUpdate: func(p updateParts) []float32 {
 			if p.round < 2 {
 				return p.combine(1, 0, 0.3, 1)
@@ -114,6 +131,9 @@ func TestAnomaliesStopTheCreditOfForgedUpdatesOnly(t *testing.T) {
 				for lab := range labs {
 					p, getUpdate := &labs[lab], updateParts.train
 					p.momentum = p.noise
+					if round > 0 {
+						p.firstLabPrevious = labs[0].earlier[round-1]
+					}
 					if p.common, p.response, p.noise, p.round, p.others = common, response, generate(), round, vectors; round == 0 {
 						p.own = generate()
 					}

@@ -100,7 +100,7 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 		if participant == self || norm == 0 {
 			continue
 		}
-		m := measurement{participant: int(participant)}
+		m := measurement{participant: int(participant), wasAbsent: previousNorm == 0 && !s.previous.IsEmpty()}
 		m.values[codec.Effect] = (before.current.multiply(update) + after.current.multiply(update)) / 2
 		m.values[codec.Agreement], m.values[codec.Response] = own.multiply(update), change.current.multiply(update)/norm
 		if previousNorm > 0 {
@@ -113,11 +113,11 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	copy(scores, s.anomalies.scores)
 	if len(measurements) > 0 {
 		for _, kind := range []codec.ScoreKind{codec.Agreement, codec.Response, codec.Effect} {
-			_, magnitude := s.findTypical(measurements, kind)
+			median, magnitude := s.findTypical(measurements, kind)
 			if kind == codec.Effect {
 				s.exemptOtherData(measurements, scores)
 			}
-			s.putScores(scores, measurements, kind, magnitude)
+			s.putScores(scores, measurements, kind, median, magnitude)
 		}
 	}
 	return scores, nil
@@ -128,6 +128,8 @@ type measurement struct {
 	participant int
 	values      [codec.ScoreKindCount]float64
 	steadyCost  float64
+	// wasAbsent is true if the previous round has no update of the lab.
+	wasAbsent bool
 }
 
 // findTypical returns the weighted median of one kind of value, and that of its magnitudes.
@@ -150,10 +152,15 @@ func (s *Scorer) exemptOtherData(measurements []measurement, scores []byte) {
 	// A response of minResponse ends the exemption. No lab can forge it, as it can its profile. It is far lower where responses are noise.
 	medianResponse, responseMagnitude := s.findTypical(measurements, codec.Response)
 	minResponse := 2.7*clamp(medianResponse/max(responseMagnitude, math.SmallestNonzeroFloat64), 0, 1) - 3
+	totalWeight := weighted.Sum(s.current.roster)
 	for index, m := range measurements {
 		lab, hasProfile := s.anomalies.profiles[m.participant]
 		if !hasProfile {
 			lab = profile{steadiness: 1, foreignness: 0.5}
+		}
+		// A lab with over a third of the weight sets the typical values itself, so its profile cannot show other data. It exceeds the adversary's bound.
+		if 3*s.current.roster[m.participant] > totalWeight {
+			lab.steadiness = 1
 		}
 		allowance := max(lab.steadiness, lab.foreignness)*min(m.steadyCost, maxSteadyCost*magnitude) + lab.foreignness*foreignAllowance*magnitude
 		if response := Score(scores[codec.ScoreKindCount*m.participant+int(codec.Response)]).toRatio(); response != nil {
@@ -164,7 +171,7 @@ func (s *Scorer) exemptOtherData(measurements []measurement, scores []byte) {
 }
 
 // putScores writes one kind of score in units of magnitude. The earlier scores are those in the scorer's own update of the round.
-func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, magnitude float64) {
+func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, median, magnitude float64) {
 	var earlierScores []byte
 	if s.current.OwnPieces != nil && kind != codec.Agreement {
 		earlierScores = s.current.layout.ReadTrailer(s.current.OwnPieces[0]).Scores
@@ -173,6 +180,9 @@ func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec
 		ratio, offset := measurements[index].values[kind]/magnitude, codec.ScoreKindCount*measurements[index].participant+int(kind)
 		if offset < len(earlierScores) && earlierScores[offset] != 0 {
 			ratio += scoreMemory * (*Score(earlierScores[offset]).toRatio() - ratio)
+		} else if measurements[index].wasAbsent && kind != codec.Agreement {
+			// The average starts from the typical value. Otherwise one measurement, which lacks its steady part, would count in full for several rounds.
+			ratio += scoreMemory * (max(median, 0)/magnitude - ratio)
 		}
 		scores[offset] = byte(encodeScore(ratio))
 	}

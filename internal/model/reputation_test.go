@@ -219,3 +219,36 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 		}
 	}
 }
+
+// One measurement is noisy, and the scorer has no earlier score of a lab that was absent.
+func TestFirstEffectAfterAnAbsenceIsAveragedWithTheTypicalOne(t *testing.T) {
+	const parameterCount, returningLab = 6400, 4
+	random, n := rand.New(rand.NewPCG(3, 4)), newScoredNetwork(5, parameterCount, 1)
+	gradient := generateValues(random, parameterCount, 1e-3)
+	opposite := slices.Clone(gradient)
+	for index := range opposite {
+		opposite[index] *= -1
+	}
+	vectors := slices.Repeat([][]float32{gradient}, returningLab)
+	previous := n.runRound(vectors, func(int) []byte { return nil })
+	scorer := NewScorer(n.runRound(append(vectors, opposite), func(int) []byte { return nil }), previous, Anomalies{profiles: map[int]profile{returningLab: {}}})
+	var sampled []float32
+	for _, span := range scorer.ListSpans() {
+		sampled = append(sampled, gradient[span.Start:span.End]...)
+	}
+	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
+	if effect, expected := *Score(scores[codec.ScoreKindCount*returningLab+int(codec.Effect)]).toRatio(), 2*scoreMemory-1; math.Abs(effect-expected) > 0.1 {
+		t.Errorf("the effect of lab %d is %.2f, expected %.1f", returningLab, effect, expected)
+	}
+}
+
+func TestOnlyALabWithOverAThirdOfTheWeightNeedsNoProfileOfOtherData(t *testing.T) {
+	for weight, expected := range map[int]float64{2: -1, 3: 0} {
+		scorer := Scorer{current: ScoredRound{Sketches: Sketches{roster: Roster{weight, 1, 1, 1, 1}}}, anomalies: Anomalies{profiles: map[int]profile{0: {}, 1: {}}}}
+		measurements := []measurement{{values: ratios{-1}, steadyCost: 1}, {participant: 1, values: ratios{0.1}}}
+		scorer.exemptOtherData(measurements, make([]byte, 5*codec.ScoreKindCount))
+		if effect := measurements[0].values[codec.Effect]; effect != expected {
+			t.Errorf("with the weight %d the effect is %.2f, expected %.0f", weight, effect, expected)
+		}
+	}
+}

@@ -80,7 +80,8 @@ func (c *comparison) compareWithSources() {
 // measureReuse finds an update that is made of other labs' earlier ones, in part or negated.
 func (c *comparison) measureReuse(lab *change) float64 {
 	// The momentum of a lab with few steps lags behind the others, so it repeats up to the part that their updates have in common.
-	common := max(c.typical.agreement, c.typical.response)
+	// Where their data differ, only its own persistence shows that part. It is at least the typical one, unlike that of a noisy replay.
+	common := max(c.typical.agreement, c.typical.response, min(lab.persistence, 2*lab.persistence-c.typical.persistence))
 	tolerance := max(reuseTolerance, chanceReuseBits/c.bitCount, common*common)
 	return clamp((lab.reuse-2*max(c.typical.reuse, 0))/tolerance-1, -1, 1)
 }
