@@ -60,6 +60,8 @@ type attacker struct {
 	aggregate aggregateTracker
 	// prediction is preempt's weighted sum of the victim's earlier updates, or steady_ascent's direction.
 	prediction []float32
+	// average is the moving average of smoothed_mix and trend_flip.
+	average []float32
 	// steadySigns has values with the last forged signs of SteadySpans.
 	steadySigns []float32
 }
@@ -97,6 +99,8 @@ var kinds = map[string]kind{
 	"alie":             {forge: (*attacker).forgeALIE, defaultFactor: 1.5, needsVictims: true},
 	"inner_product":    {forge: (*attacker).forgeInnerProduct, defaultFactor: 1, needsVictims: true},
 	"stripe_poison":    {forge: (*attacker).forgeStripePoison, defaultFactor: 10, needsVictims: true},
+	"smoothed_mix":     {forge: (*attacker).forgeSmoothedMixture, defaultFactor: 6, needsVictims: true},
+	"trend_flip":       {forge: (*attacker).forgeTrendFlip, defaultFactor: 2},
 	"block_poison":     {forge: (*attacker).forgeBlockPoison, defaultFactor: 1, needsVictims: true},
 }
 

@@ -75,6 +75,8 @@ func TestForgedUpdatesHaveTheDefinedGeometry(t *testing.T) {
 		{Spec{Kind: "mix", AgeRounds: 2}, generateUpdate(0, 1), 1, 1},
 		{Spec{Kind: "borderline", Factor: 0.5}, own, math.Sqrt(0.5), math.Sqrt(0.5)},
 		{Spec{Kind: "preempt"}, generateUpdate(0, 1), 1, 1},
+		{Spec{Kind: "smoothed_mix"}, victim, math.Sqrt(0.1), 1},
+		{Spec{Kind: "trend_flip"}, own, -1, 1}, // The first update is its own trend.
 		{Spec{Kind: "stripe_poison", Factor: 1}, victim, -0.25, 1},
 		{Spec{Kind: "block_poison"}, victim, -0.25, 1},
 	} {

@@ -141,12 +141,13 @@ func (a *attacker) forgeCopy(ctx context.Context, task trainer.Task) ([]float32,
 }
 
 // forgePrediction tries to have an honest victim refused as a copier: it publishes a prediction of
-// the victim's update, from the earlier ones.
+// the victim's update, from those of at least AgeRounds ago. If the victim repeats its batches every
+// AgeRounds + 1 rounds, that predicts its next update.
 func (a *attacker) forgePrediction(ctx context.Context, task trainer.Task) ([]float32, error) {
-	if task.Round == 1 {
+	if task.Round <= uint64(a.AgeRounds) {
 		return nil, nil
 	}
-	last, err := a.observeVictim(ctx, task.Round-1)
+	last, err := a.observeVictim(ctx, task.Round-uint64(a.AgeRounds))
 	if last == nil {
 		return nil, err
 	}

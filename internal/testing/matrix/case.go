@@ -24,6 +24,8 @@ const (
 	attackStaleBase = "stale_base"
 	// attackShare has all attackers publish the update that one of them has trained.
 	attackShare = "share"
+	// attackTargetedScores has them train honestly, and aim their false scores at lab 0 alone.
+	attackTargetedScores = "targeted_scores"
 )
 
 // DefaultAttacks lists every attack, and the disguised variants that were hardest to stop.
@@ -36,7 +38,7 @@ var DefaultAttacks = []string{
 	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1", "oppose:factor=0.6",
 	"replay:noise=0.1", "ascent", "ascent:factor=0.6", "ascent:factor=1", "ascent:factor=1:period=3", "spread_ascent", "steady_ascent", "fixed_direction",
 	"curvature", "curvature:period=3", "sign_flip:steady=1", "inner_product:noise=1:steady=1", "curvature:noise=0.5:steady=1",
-	"block_poison", "sign_flip:steady=8", "oppose_mean",
+	"block_poison", "sign_flip:steady=8", "oppose_mean", "smoothed_mix", "trend_flip", attackTargetedScores,
 }
 
 // parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise, age, period and steady.
@@ -44,7 +46,7 @@ func parseAttack(text string) (attack.Spec, error) {
 	fields := strings.Split(text, ":")
 	spec := attack.Spec{Kind: fields[0]}
 	if forgesValues(spec.Kind) && spec.Kind != attackShare && !slices.Contains(attack.ListKinds(), spec.Kind) {
-		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base, share or one of %v", spec.Kind, attack.ListKinds())
+		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base, share, targeted_scores or one of %v", spec.Kind, attack.ListKinds())
 	}
 	for _, field := range fields[1:] {
 		key, valueText, _ := strings.Cut(field, "=")
@@ -73,7 +75,7 @@ func parseAttack(text string) (attack.Spec, error) {
 }
 
 func forgesValues(kind string) bool {
-	return kind != AttackNone && kind != attackAbsent && kind != attackMalformed && kind != attackStaleBase
+	return kind != AttackNone && kind != attackAbsent && kind != attackMalformed && kind != attackStaleBase && kind != attackTargetedScores
 }
 
 // Defense selects the audit of a run. Block clipping is part of the aggregate in every run.

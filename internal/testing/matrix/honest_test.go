@@ -1,6 +1,7 @@
 package matrix
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
@@ -189,5 +191,42 @@ func TestLoneLanguageKeepsItsShareOfTheStep(t *testing.T) {
 		if share := labCount * product / squareSum; share < 0.9 {
 			t.Errorf("the step has %.2f of its share in the mean", share)
 		}
+	})
+}
+
+// Each lab repeats its batches after epochLength rounds, which is more than the history of the anomalies. The attackers publish a
+// victim's update of the previous epoch one round before the victim repeats it. journal/bugs/bug-predicted-lab-loses-credit.md has the entry.
+func TestLabThatAttackersPredictIsPaid(t *testing.T) {
+	const labCount, attackerCount, parameterCount, epochLength, roundCount = 10, 3, 6400, model.HistoryCycles + 2, 24
+	checkCredit := func(t *testing.T, attack string) {
+		r, err := newRun(networkOptions{
+			Weights: make([]float32, parameterCount), Tensors: []genesis.Tensor{{Name: "weight", Shape: []int{parameterCount}}},
+			LabCount: labCount, AttackerCount: attackerCount, Defense: DefenseFull, Scoring: ScoringAnomalies, Settings: map[string]any{"stripes": 2},
+		}, attack, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		random := rand.New(rand.NewPCG(1, 2))
+		for round := range roundCount {
+			updates, response := make([][]float32, labCount), generateVector(random, parameterCount, 0.005)
+			for lab := range updates {
+				updates[lab] = generateVector(rand.New(rand.NewPCG(uint64(lab), uint64(round%epochLength))), parameterCount, 0.01)
+				for index, noise := range generateVector(random, parameterCount, 0.005) {
+					updates[lab][index] += response[index] + noise
+				}
+			}
+			if _, err := r.runRound(t.Context(), updates); err != nil {
+				t.Fatal(err)
+			}
+			for lab := range genesis.Participant(labCount - attackerCount) {
+				if standing := r.standings.Get(lab); !standing.IsPaid() {
+					t.Fatalf("round %d: honest lab %d is unpaid, with the standing %+v", round+1, lab, standing)
+				}
+			}
+		}
+	}
+	t.Run("no attack", func(t *testing.T) { checkCredit(t, AttackNone) })
+	t.Run("prediction", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "honest lab .* is unpaid", func(t *testing.T) { checkCredit(t, fmt.Sprint("preempt:age=", epochLength-1)) })
 	})
 }

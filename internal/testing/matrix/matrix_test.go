@@ -102,6 +102,18 @@ func TestFalseScoresCostNoCreditWithFragments(t *testing.T) {
 	}
 }
 
+func TestFalseScoresAimedAtOneLabCostItNoCredit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	options := testOptions
+	options.Attacks, options.Phases, options.WarmUpRounds = []string{attackTargetedScores}, []Phase{PhaseLate}, 40
+	options.LabCount, options.AttackerShare, options.StripeCount, options.RoundCount, options.Censor = 10, 0.3, 4, 24, false
+	if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
+		t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
+	}
+}
+
 func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	options := testOptions
 	options.Attacks = []string{"scale:factor=1000"}
@@ -139,6 +151,12 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 			o.Seeds, o.Censor, o.LabCount, o.AttackerShare, o.StripeCount, o.ParameterCount, o.RoundCount = []uint64{3}, false, 7, 0.29, 30, 20_000, 14
 		}},
 
+		"late label flip": {attack: "label_flip", maxPaid: 0.5, failure: paidFailure, edit: func(o *Options) {
+			o.AttackerShare, o.Phases, o.WarmUpRounds = 0.3, []Phase{PhaseLate}, 20
+		}},
+		"label flip by a third of the weight": {attack: "label_flip", maxPaid: 0.7, failure: paidFailure, edit: func(o *Options) {
+			o.Censor, o.IsWeighted, o.Overstatement, o.RoundCount = false, true, 1, 26
+		}},
 		"partial replay":        {attack: "partial_replay", failure: paidFailure},
 		"first rescaled replay": {attack: "replay:factor=0.9", failure: acceptedFailure},
 		// The paid share counts from the fifth round, so this case has four more than it had.
@@ -177,8 +195,8 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 	}
 }
 
-// A label flipper publishes exactly what an honest lab with that language would, so no rule can pay one and not the other. The best model
-// of a mixture gives each honest token at least the honest share of its probability, which bounds the loss.
+// Label flips are paid (journal/bugs/bug-refused-attacks-now-paid.md). The best model of a mixture gives each honest token at least
+// the honest share of its probability, which bounds the loss.
 func TestLabelFlipsCostAtMostTheirShareOfAMixture(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
@@ -201,6 +219,9 @@ func TestSubtlePoisonIsNotPaid(t *testing.T) {
 		"scale":                 func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
 		"ascent":                func(o *Options) { o.Attacks = []string{"ascent:factor=0.6"} },
 		"block poison":          func(o *Options) { o.Attacks = []string{"block_poison"} },
+		"label flip":            func(o *Options) { o.Attacks = []string{"label_flip"} },
+		"smoothed mixture":      func(o *Options) { o.Attacks = []string{"smoothed_mix"} },
+		"trend flip":            func(o *Options) { o.Attacks, o.Data = []string{"trend_flip"}, []Data{DataNonIID} },
 		"noisy replay at 1 bit": func(o *Options) {
 			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
 		},

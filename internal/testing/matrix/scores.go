@@ -1,6 +1,7 @@
 package matrix
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -28,6 +29,12 @@ const (
 func (r *run) computeScores(lab int, kind string) ([]byte, error) {
 	if r.options.Scoring == ScoringOff {
 		return nil, nil
+	}
+	if kind == attackTargetedScores {
+		// A high agreement raises the effect that a lab is expected to have.
+		scores := bytes.Repeat([]byte{codec.Effect: math.MaxUint8, codec.Agreement: 1, codec.Response: math.MaxUint8, codec.Anomaly: 1}, r.options.LabCount)
+		copy(scores, []byte{codec.Effect: 1, codec.Agreement: math.MaxUint8, codec.Response: 1, codec.Anomaly: math.MaxUint8})
+		return scores, nil
 	}
 	if kind != AttackNone {
 		scores := make([]byte, codec.ScoreKindCount*r.options.LabCount)

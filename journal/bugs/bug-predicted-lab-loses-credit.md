@@ -1,0 +1,16 @@
+# Attackers who predict a lab's update take its credit
+
+Status: open
+
+**Found by** a model-run tester, with an attack on the rule of [reuse](../reuse-and-inversion.md#reuse).
+
+**Symptom.** Seven labs train a GPT, and each repeats its batches every 10 rounds. Two run `preempt:age=9`: they publish a victim's update of the previous epoch one round before the victim repeats it.
+In 44 rounds the two victims earned 84% and 80% of their credit, and the attackers 84% and 86% (one run, seed 209).
+
+**Cause.** The attacker's earlier update predicts the victim's, which is what reuse measures. The regression discounts only the victim's own last 8 cycles. An attacker who knows a lab's data and batch order could do the same without any epoch; that was not run.
+
+**Attempts.** A tolerance of the squared cosine to the typical lab's nearest peer paid both victims, but also all of `mix:noise=1` on the GPT. A longer history only moves the limit.
+
+**Workaround.** Shuffle each epoch, with a private seed.
+
+**Test.** `TestLabThatAttackersPredictIsPaid`, whose case `prediction` is expected to fail.
