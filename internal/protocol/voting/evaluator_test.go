@@ -182,8 +182,8 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 }
 
 // replay delivers the events in a random order, and answers the replica's requests.
-func (d *randomDAG) replay(t *testing.T) *replica {
-	replayed := newReplica(d.Config, d.SignatureCache)
+func (d *randomDAG) replay(t *testing.T, cache *dag.SignatureCache) *replica {
+	replayed := newReplica(d.Config, cache)
 	buffer, now := dag.NewBuffer(replayed.Graph), time.Duration(0)
 	for _, index := range d.random.Perm(len(d.GetEvents())) {
 		if receipt := buffer.Add(now, []dag.Batch{{Envelopes: [][]byte{d.GetEnvelope(d.GetEvents()[index])}}})[0]; receipt.Invalid > 0 {
@@ -212,7 +212,8 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 	for seed := range uint64(*dagCount + *dagCount/5) {
 		d := newRandomDAG(t, seed)
 		rules := naiveRules{config: d.Config, layout: d.counter.common.layout, round: 1}
-		for _, r := range []*replica{d.replica, d.replay(t), d.replay(t)} {
+		// Replicas with one SignatureCache share the accumulated verdicts of each event. The last one computes its own.
+		for _, r := range []*replica{d.replica, d.replay(t, d.SignatureCache), d.replay(t, dag.NewSignatureCache())} {
 			for _, slot := range d.slots {
 				for _, event := range r.GetEvents() {
 					if !event.IsWitness() {
