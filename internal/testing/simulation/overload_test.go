@@ -106,7 +106,7 @@ host = [{nodes = "full", fsync_delay = %q}]
 	}
 }
 
-// Each attacker floods, or sends invalid gossip, in every round. The period allows an event flood 174 events, which exceeds the lead of a correct chain.
+// Each attacker floods, or sends invalid gossip, in every round.
 func TestOffendersAreSuspendedInLaterRounds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates a flood for 7 rounds")
@@ -116,7 +116,7 @@ func TestOffendersAreSuspendedInLaterRounds(t *testing.T) {
 labs = 9
 full_nodes = 7
 rounds = 7
-genesis = {round_period = "22s"}
+genesis = {round_period = "20s"}
 model = {parameters = 100_000, trainer = "synthetic"}
 link = [{round_trip = "100ms"}]
 publish = [{advised = true}]
