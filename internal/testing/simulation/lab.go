@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -79,9 +80,15 @@ func (n *node) injectHeader(header certificate.Header) {
 // injectChange gives the node a proposal, as its operator does.
 func (n *node) injectChange(change certificate.Change) {
 	n.host.After(0, func() {
-		// A round can end before its last proposal is due, with a change that conflicts with it.
+		// Another change can take effect before this one is due. It may remove an approver, conflict with this one, or be equal to it.
+		config := n.storage.head.Config
+		change.Approvals.Signatures = slices.DeleteFunc(slices.Clone(change.Approvals.Signatures), func(approval certificate.Signature) bool {
+			return !config.IsFull(approval.Signer)
+		})
 		err := n.storage.proposals.Add(change)
-		if _, isConflict := errors.AsType[*genesis.ConflictError](err); err != nil && !isConflict {
+		_, isConflict := errors.AsType[*genesis.ConflictError](err)
+		isExpired := config.Digest != change.ConfigDigest && (isConflict || errors.Is(err, genesis.ErrApplied))
+		if err != nil && !isExpired {
 			n.fail("node %d refuses a valid proposal: %v", n.id, err)
 		}
 		_ = n.replica.SaveRecords(n.Now()) // It has recorded the disk failure.

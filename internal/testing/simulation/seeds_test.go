@@ -82,6 +82,17 @@ func TestSeeds(t *testing.T) {
 		finality[count/2], finality[count*99/100], finality[count-1], maxVotingTime, changeCount, layerCounts)
 }
 
+func TestOvertakenProposalIsNoViolation(t *testing.T) {
+	// A change takes effect before the second proposal is due. It conflicts with that, or demotes one of its approvers.
+	for _, seed := range []uint64{530432, 7100161, 7100199} {
+		plan := NewPlan(seed, 0)
+		plan.FragmentCount, _ = drawFragmentSettings(seed)
+		if result := Run(plan, nil); result.Violation != nil || result.ChangeCount == 0 {
+			t.Errorf("seed %d decides %d changes, with the violation %v", seed, result.ChangeCount, result.Violation)
+		}
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
