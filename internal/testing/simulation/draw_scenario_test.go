@@ -37,6 +37,8 @@ type drawnScenario struct {
 	// all in absentLabs or targets of an earlier fault. Only a run shows whether one of them recovers in time to publish.
 	dependentFaultRounds map[int]int
 	dependentFaultNodes  map[int][]int
+	// needsSeveralStripes is set if an adversary cannot act on a single stripe.
+	needsSeveralStripes bool
 	// attackKinds are those of all adversaries.
 	attackKinds []string
 	// maxAddedTime, if not 0, bounds what the adversaries add to each round.
@@ -111,6 +113,7 @@ func drawFragmentSettings(seed uint64) (fragmentCount, resultBits int) {
 func (d *drawnScenario) setFragments(fragmentCount, resultBits int) {
 	if fragmentCount > 1 && !d.isLoaded {
 		d.editNetwork("genesis = {", fmt.Sprintf("genesis = {fragment_count = %d, result_bits = %d, ", fragmentCount, resultBits))
+		d.ensureSeveralStripes()
 	}
 }
 
@@ -259,13 +262,16 @@ func (d *drawnScenario) drawDelayingLabs(count int) {
 	}
 	// With one stripe, withhold_piece withholds every chunk, so drip has none to delay in the same rounds.
 	slowRounds, withheldRounds := roundsByKind[scenario.AdversarySlowUpload], roundsByKind[scenario.AdversaryWithholdPiece]
-	if slowRounds != "" && (withheldRounds == "all" || withheldRounds == slowRounds) {
-		d.ensureSeveralStripes()
-	}
+	d.needsSeveralStripes = slowRounds != "" && (withheldRounds == "all" || withheldRounds == slowRounds)
+	d.ensureSeveralStripes()
 }
 
-// ensureSeveralStripes sets stripes = 4 if stripes = 0 selects a single stripe.
+// ensureSeveralStripes sets stripes = 4 if stripes = 0 selects a single stripe despite needsSeveralStripes.
+// The selection depends on the size of a fragment.
 func (d *drawnScenario) ensureSeveralStripes() {
+	if !d.needsSeveralStripes {
+		return
+	}
 	s, err := scenario.Parse([]byte(d.network.String()), scenario.Overrides{})
 	if err != nil {
 		panic(err)

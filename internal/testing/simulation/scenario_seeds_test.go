@@ -178,6 +178,16 @@ func TestScenarioSeedReplaysExactly(t *testing.T) {
 	}
 }
 
+// With stripes = 0, the model of this seed has several stripes, but each of its 8 fragments has one.
+func TestDripActsBesideWithholdPieceInSmallFragments(t *testing.T) {
+	const seed = 520609
+	drawn := drawScenario(seed, 0)
+	drawn.setFragments(drawFragmentSettings(seed))
+	if _, err := drawn.check(t.Context(), nil); err != nil {
+		t.Error(err)
+	}
+}
+
 // A third of the labs drip, so that the audit approves no other update before theirs have stalled.
 func TestDripThatDelaysAllApprovalsStartsABackoff(t *testing.T) {
 	if testing.Short() {
