@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -91,6 +92,18 @@ func TestOvertakenProposalIsNoViolation(t *testing.T) {
 			t.Errorf("seed %d decides %d changes, with the violation %v", seed, result.ChangeCount, result.Violation)
 		}
 	}
+}
+
+// See journal/bugs/bug-voting-bound-after-an-unsent-cut.md.
+func TestVotingBoundHoldsAfterAnUnsentCut(t *testing.T) {
+	knownbug.ExpectFailure(t, `and the vote [\d.]+s, the bounds`, func(t *testing.T) {
+		const seed = 7101720
+		plan := NewPlan(seed, 0)
+		plan.FragmentCount, _ = drawFragmentSettings(seed)
+		if result := Run(plan, nil); result.Violation != nil {
+			t.Error(result.Violation)
+		}
+	})
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
