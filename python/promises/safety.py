@@ -4,6 +4,7 @@ import hashlib
 import json
 import math
 import operator
+import re
 import struct
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -16,7 +17,7 @@ from promises.updates import decode_values, quantize_values
 
 Assertions = Iterator[tuple[bool, Event | str]]
 
-RETAINED_CYCLE_COUNT = 8
+CHECKPOINT_CYCLE_COUNT, RETAINED_CYCLE_COUNT = 4, 8
 REPUTATION_RECOVERY = 8
 MAX_PAID_HARM = 127
 MAX_FREE_HARM = 64
@@ -138,8 +139,13 @@ def is_repairing(record: Record, request: Event) -> bool:
     node, number = request["node"], request["round"]
     damages = [e for e in record.by_kind["model_damage"] if e["node"] == node and e["end"] < request["end"]]
     if request["code"] == 404 and damages:
+        # A running node may not read a damaged file, so a later start can be the first to find it.
         statuses = [e for e in record.statuses[node] if damages[-1]["end"] < e["start"] and e["end"] < request["start"]]
-        return not request["is_current"] and not any(event["body"]["current"] for event in statuses)
+        was_current = any(e["body"]["current"] for e in statuses if e["start_count"] == request["start_count"])
+        names = " ".join(name for damage in damages for name in damage["files"])
+        newest_round = max(map(int, re.findall(r"-(\d+)", names)), default=-math.inf)
+        is_affected = newest_round > number - CHECKPOINT_CYCLE_COUNT * record.fragment_count
+        return is_affected and not request["is_current"] and not was_current
     times = [damage["end"] for damage in damages if f"aggregate-{number}" in damage["files"]]
     if not times or (request["kind"], request["code"]) != ("contributions", 503):
         return False
