@@ -12,12 +12,14 @@ They train a GPT, mostly with four languages and log-normal speeds, for up to 90
 | Has a language that the model ignores | Its drift exceeds 3 while it slows down: a replay | The bound is 4.5 | Harm 120 | 0 |
 
 The last two rows score recorded signatures again. Six runs on new seeds (301 to 306) paid every update, at a harm of at most 64. They preceded the last form of the tolerance, and some the third row.
+Three on the final rule (401 to 403) paid every update but one: the worst lab earned 98%.
 
 ## Costs
 
 - The heavy lab overfits, so its lowered reputation had helped: the held-out loss is now 5.03 instead of 4.52, and 6.07 instead of 4.96. A steady poisoner with over a third of the weight gets the same allowance.
 - A flip by a lab that changes under 0.6 times as much as the typical one has no inversion. Its response still counts.
 - `oppose:factor=0.6` on the built-in model is paid for 3% instead of 0%.
+- Late label flips with 4 fragments at 1 bit cost 0.063 nats instead of 0.006, and are paid for 100% instead of 79% (seed 1503). The change that causes this was not isolated.
 
 ## Tolerances of reuse that lost
 
@@ -30,4 +32,4 @@ The last two rows score recorded signatures again. Six runs on new seeds (301 to
 
 ## What remains
 
-Single rounds of hidden opposition (a lab alone with its language) and reversal (a heavy lab that oscillates) reach a harm of 64. Two in a row would cost a round's credit.
+Reuse in a run's first cycles can still cost a round. Single rounds of hidden opposition (a lab alone with its language) and reversal (a heavy lab that oscillates) reach a harm of 64. Two in a row would cost a round's credit.
