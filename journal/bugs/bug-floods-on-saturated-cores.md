@@ -100,16 +100,21 @@ A forger loses only the links on which it has forged, and does so at the peak. S
 [The latest run of 150 real nodes](../../docs/performance.md#floods) broke promise 4 in round 1 under `frame`, and did not finish that round under `fork_bomb`.
 `TestLaterRoundWithForgersTakesAtMostAFifthLonger` is expected to fail.
 
-## `fork_bomb` has become worse
+## Slow transfers put fork bombs into the cuts
 
-Round 1 on 150 real nodes, with four networks side by side on 8 cores each. The host was busier during the last two rows.
+Under `fork_bomb`, round 1 of 150 real nodes on 8 cores took 58 to over 90 s with up to 26,000 events, where earlier code had taken 49 and 50 s with 2,000. A log of every own event showed the cause.
+Verdicts count as progress only in the first half of the grace period. When the transfers took longer, the nodes measured a stall although verdicts still arrived. After 6 s of it, four neighbours of carriers followed
+their bombs and cited them in their cuts. A quorum needs every honest cut, so every node had to fetch those bombs, and followed further ones meanwhile. That rule is old, and slower transfers only cross its threshold.
 
-| Code | Sync time, s | Events |
-|---|---|---|
-| "Update the known issues, and fix a race in a test of the disk use" | 50, 49 | 2,040; 2,073 |
-| "Count a cut's endorsements only where the common frontier of all cuts lacks them", beside it | 58, 82 | 6,643; 26,252 |
-| And no other-parents in events that carry only registrations | 77, over 90 | 19,456 |
-| And forkers stay holders until they lag | 75, over 90 | 17,875 |
+1. **Before its cut, a node follows a costly event only for the time since the newest verdicts of f+1 creators.** Faulty creators alone cannot renew that time. The rate of fetching is unchanged.
+2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so every deadline event descended from 11 of their events. By itself this change did not help: 77 and over 90 s.
 
-The bombs enter the DAGs, and the vote then takes over 30 s. The cause was not found, and neither of the last two changes was kept. 100 simulated nodes at `cpu_speed = 0.02` do not show it.
-One suspect was removed without a further run: pending events had raised the debt that a carrier may have before it is throttled.
+| Code | Period | Sync time, s | From the median cut to the median decision, s | Events |
+|---|---|---|---|---|
+| Before | 1 min | 68 | 36 | 16,370 |
+| After | 1 min | 46 | 15 | 7,946 |
+| After | 2 min | 38 | 11 | 5,499 |
+
+Each row is one run on a busy machine. The tests are `TestSlowTransfersDoNotPutAForkBombIntoACut` and `TestEventWithOnlyRegistrationsHasNoOtherParents`.
+
+**Open.** A slow vote still counts as a stall, so the nodes fetch bombs during it and may follow them.
