@@ -62,6 +62,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [log-format](log-format.md) | Telling a torn log tail from corruption |
 | [long-run](long-run.md) | 2,000 rounds with drawn holders |
 | [lossy-paths](lossy-paths.md) | Long and lossy paths |
+| [measured-capacities](measured-capacities.md) | Substitutes by measured speeds |
 | [measurements-0.2.0](measurements-0.2.0.md) | Measurements of 0.2.0 |
 | [measurements-0.3.0](measurements-0.3.0.md) | Measurements of release 0.3.0 |
 | [model-recovery](model-recovery.md) | Rollbacks, and rounds that get no model |

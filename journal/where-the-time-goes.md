@@ -94,3 +94,29 @@ The checker first reported that cut-off nodes had finalized the round. The hosts
 
 **Question for separate machines.** Idle holders had been limited to 1/32 of a stripe, and evaluating the cuts took 0.65 s of each event loop. Do the two fixes shorten the real round? The hosts differ
 from run to run, so the first run's code follows on the same ones.
+
+**No.** At "journal: state the question of the third run on separate machines", round 2 took **23.7 s** and round 3 22.0 s. The first run's code took **23.5 s** in round 2 on the same hosts, which lost 14% of their CPU time at the
+median and 47% at the 90th percentile in both runs. Neither lost an update, and both certified the same model. The limit is still about 10 s, so the round takes 2.4 times its limit.
+
+| Step of round 2; 551 nodes | 50% | 90% | Last | Earlier code: 50%; last | Cores | Download; upload | In fsync | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|---|
+| Closing | 1.9 | 2.0 | 2.4 | 1.6; 2.0 | 0.64 | 66; 58% | 2% | 24% | A quorum's deadlines |
+| Pieces audited | 17.1 | 17.8 | 21.8 | 15.9; 21.5 | 0.96 | 55; 55% | 13% | 13% | Chunks. No link idles, but a node receives 1.44 GB |
+| Cut | 18.0 | 18.1 | 18.9 | 17.2; 22.0 | 0.65 | 13; 13% | 1% | 37% | The last endorsements |
+| Results attested | 19.4 | 20.2 | 22.9 | 20.2; 24.2 | 1.94 | 11; 12% | 1% | 1% | Nothing |
+| Decision | 21.1 | 21.2 | 22.2 | 21.0; 24.0 | | | | | Votes |
+| Table and results held | 22.8 | 22.9 | 23.5 | 22.0; 25.0 | 0.45 | 6; 8% | 0% | 55% | **The last 2% of the attestations** |
+| Model | 23.5 | 23.5 | 24.1 | 22.6; 25.2 | 1.00 | 13; 5% | 3% | 36% | A quorum's signatures |
+
+From its own publish, a lab had the model after 25.3 s, and the slowest 1% after 26.3 s. Against the earlier code, a node received 8% less and computed 8% less, and the model's long tail fell from 2.6 to 0.6 s. The median node was 0.9 s later.
+The last nodes of the closing and the model were mostly on hosts that had lost over 40% of their CPU time. Those of the audit and the attestations were often on fast hosts, probably because they had substituted the most.
+
+## What stands in the way
+
+| Seconds | Cause | Evidence | What could remove it |
+|---|---|---|---|
+| About 7 | **Slow hosts cost everyone bytes.** A quarter of the nodes receive at 0.36 of their link's rate. A stripe's threshold rises with each holder that does not endorse, so replacing them takes more copies than they would have stored | 1.44 GB per node instead of 0.75, on links that never idle. [The simulated floor](measured-capacities.md) for such rates is about 15 s | Draw the holders by the rates of earlier rounds, so that slow nodes start with fewer stripes. Or fewer bytes: four fragments |
+| About 3 | The step waits for a few late attestations | 1,071 of 1,104 attestations were made by 20.7 s, and the last 16 after 21.7 s. Every node waits for those, at 0.45 cores | Not traced. Let a further holder attest at once where a stripe's attesters are slow |
+| About 2 | The vote takes 3.1 s after the cut, against 1.2 s in a round without updates | Two guesses were wrong: the aggregation's threads, and the evaluation of the cuts. Fixing both gained 0.6 s | Not traced. The tick that lengthens under lag, on the slowest relays, is the next suspect |
+
+The first cause is a property of these hosts too: three nodes share each, and other tenants take their CPU time. Labs with a machine and 1 Gbit/s each may be nearer to the simulated 7.4 s, but no run shows that.
