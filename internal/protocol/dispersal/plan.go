@@ -63,7 +63,7 @@ func (d *downloads) submitPieces(now time.Duration, e *entry, needed update.Chun
 // maySubmitEarly reports whether the complete primary pieces of a starving update stop waiting for the others. Otherwise one withheld
 // piece would make substitutes fetch all pieces of its holders, and count those as progress.
 func (d *downloads) maySubmitEarly(now time.Duration, e *entry) bool {
-	return min(e.starvedFor, now-e.progressAt) >= d.timing.ProgressTimeout()/6
+	return min(e.starvedFor, now-e.progressAt) >= d.timing.ProgressTimeout()/3
 }
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
