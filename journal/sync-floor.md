@@ -71,7 +71,7 @@ Each change exposed the next wait. The copy has 200 full nodes with true sizes a
 | The other pieces of a starving update are endorsed after 0.5 s, and at once | One `withhold_piece` lab among 40 full nodes, mean of four seeds | 8.33 | 7.71 |
 | A full node keeps a working holder of every stripe as a neighbour | 600, seed 2; the later run also has holders planned by speed | 8.65 | 7.25 |
 
-The 0.5 s for a starving update went back to 1 s. It gained only 0.2 s against a withheld piece, and slowed round 1 of `sync/8b-cooperative` on eight of ten seeds, the worst from 14.3 to 15.3 s.
+The 0.5 s for a starving update went back to 1 s. It gained only 0.2 s against a withheld piece, and slowed round 1 of `sync/8b-cooperative` by 0.2 s or more on four of ten seeds, the worst from 14.3 to 15.3 s.
 
 In the last case one chunk reached no holder until the timeout. The likely cause is that evenly spaced neighbours form a lattice, so a lab and its relay had the same two dead holders.
 
