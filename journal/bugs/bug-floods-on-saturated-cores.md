@@ -100,21 +100,31 @@ A forger loses only the links on which it has forged, and does so at the peak. S
 [The latest run of 150 real nodes](../../docs/performance.md#floods) broke promise 4 in round 1 under `frame`, and did not finish that round under `fork_bomb`.
 `TestLaterRoundWithForgersTakesAtMostAFifthLonger` is expected to fail.
 
-## Slow transfers put fork bombs into the cuts
+## `fork_bomb` still breaks promise 4 on a slow host
 
-Under `fork_bomb`, round 1 of 150 real nodes on 8 cores took 58 to over 90 s with up to 26,000 events, where earlier code had taken 49 and 50 s with 2,000. A log of every own event showed the cause.
-Verdicts count as progress only in the first half of the grace period. When the transfers took longer, the nodes measured a stall although verdicts still arrived. After 6 s of it, four neighbours of carriers followed
-their bombs and cited them in their cuts. A quorum needs every honest cut, so every node had to fetch those bombs, and followed further ones meanwhile. That rule is old, and slower transfers only cross its threshold.
+Round 1 of 150 real nodes on 8 cores had taken 49 and 50 s with 2,000 events, and later 58 to over 90 s with up to 26,000.
+
+**The long votes.** Verdicts count as progress only in the first half of the grace period. When the transfers took longer, the nodes measured a stall although verdicts still arrived. In a run that logged every own event, four nodes followed
+bombs after about 6 s of stall, and cited them in their cuts. A quorum needs every honest cut, so every node had to fetch those bombs. That rule is not new. There are two changes:
 
 1. **Before its cut, a node follows a costly event only for the time since the newest verdicts of f+1 creators.** Faulty creators alone cannot renew that time. The rate of fetching is unchanged.
-2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so every deadline event descended from 11 of their events. By itself this change did not help: 77 and over 90 s.
+2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so the deadline events descended from 11 of their events. By itself this did not help: 77 and over 90 s.
 
-| Code | Period | Sync time, s | From the median cut to the median decision, s | Events |
-|---|---|---|---|---|
-| Before | 1 min | 68 | 36 | 16,370 |
-| After | 1 min | 46 | 15 | 7,946 |
-| After | 2 min | 38 | 11 | 5,499 |
+With a period of 1 minute, which halves the grace period, the vote fell from 36 to 15 s, and no cut descended from a bomb. That is one run each.
+The tests are `TestSlowTransfersDoNotPutAForkBombIntoACut` and `TestEventWithOnlyRegistrationsHasNoOtherParents`.
 
-Each row is one run on a busy machine. The tests are `TestSlowTransfersDoNotPutAForkBombIntoACut` and `TestEventWithOnlyRegistrationsHasNoOtherParents`.
+Cells give the sync time in seconds and the events. Bold runs broke promise 4. In the last four rows, four networks ran side by side with a period of 2 minutes, and lost no update if they finished.
 
-**Open.** A slow vote still counts as a stall, so the nodes fetch bombs during it and may follow them.
+| Runs | "Update the known issues, and fix a race in a test of the disk use" | Without the two changes | With them |
+|---|---|---|---|
+| In turn on a busy machine, period of 1 minute | | **68** (16,370) | 46 (7,946) |
+| The same, 2 minutes | | 50 (5,513) | 38 (5,499) |
+| The CPUs waited 5 s for the host | 43 (5,095) | 43 (4,267); 44 (5,840) | 43 (4,917) |
+| 20 s | 50 (2,284) | 50 (5,927) | 50 (7,521); 60 (9,911) |
+| 34 s | 48 (2,121) | 54 (7,750) | 57 (9,816); **60** (11,334) |
+| 62 s | **Did not finish** | **Did not finish** | **64** (8,322); **69** (10,902) |
+
+**Open.** The changes helped only where the vote was long. In two rows the runs with them were up to 10 s slower and had more events, which is unexplained.
+The earlier code fails on a slow host too, but otherwise has 2,100 to 5,100 events. It also passes its deadline 1 to 2 s after the last publish, and the later code after 6 to 9 s.
+One untested explanation: a carrier plants its bomb with its first event, which now carries a registration when the round opens, so nodes hold about 1,800 pending events before the labs publish.
+A slow vote also still counts as a stall, so the nodes fetch bombs during it and may follow them.
