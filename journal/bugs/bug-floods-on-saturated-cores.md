@@ -108,7 +108,7 @@ Round 1 of 150 real nodes on 8 cores had taken 49 and 50 s with 2,000 events, an
 bombs after about 6 s of stall, and cited them in their cuts. A quorum needs every honest cut, so every node had to fetch those bombs. That rule is not new. There are two changes:
 
 1. **Before its cut, a node follows a costly event only for the time since the newest verdicts of f+1 creators.** Faulty creators alone cannot renew that time. The rate of fetching is unchanged.
-2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so the deadline events descended from 11 of their events. By itself this did not help: 77 and over 90 s.
+2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so the deadline events descended from 11 of their events. By itself this did not help: 77 and over 90 s. It was removed again, because it [lost updates on slow uplinks](bug-slow-uplinks-of-all-holders-lose-updates.md). The runs below still had it.
 
 With a period of 1 minute, which halves the grace period, the vote fell from 36 to 15 s, and no cut descended from a bomb. That is one run each.
 The tests are `TestSlowTransfersDoNotPutAForkBombIntoACut` and `TestEventWithOnlyRegistrationsHasNoOtherParents`.

@@ -147,9 +147,7 @@ func (r *Round) emitDueEvent() bool {
 func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 	isOwnHeader := len(draft.Headers) == 1 && draft.Headers[0].Participant == r.options.Self
 	// After a fork a parent can need a fetch at each hop, and every later header in the own chain would wait for it.
-	// Registrations are carried when a round opens, before a carrier's forks are known.
-	hasOnlyRegistrations := len(draft.Headers)+len(draft.Evidence) == 0 && draft.Change == nil
-	if kind == kindTicket || kind == kindCopy && (isOwnHeader || hasOnlyRegistrations || r.HasForks()) {
+	if kind == kindTicket || kind == kindCopy && (isOwnHeader || r.HasForks()) {
 		return nil
 	}
 	parents := r.graph.SelectParents(r.self, draft.SelfParent, r.followed)

@@ -56,19 +56,3 @@ func TestRegistrationsOfOneLabCostBoundedRecordsAndEvents(t *testing.T) {
 		t.Errorf("the node lists the generations %v, expected %v", generations, expected)
 	}
 }
-
-// Registrations are carried when a round opens, before any fork is known.
-func TestEventWithOnlyRegistrationsHasNoOtherParents(t *testing.T) {
-	c := newCluster(t, 5, 4, nil)
-	c.submit(1, c.newHeader(1, ""))
-	c.judge = func(*testNode, certificate.Header) {}
-	c.register(0, 4, 1)
-	c.runUntil(10 * time.Second)
-	c.register(0, 3, 1)
-	c.runUntil(20 * time.Second)
-	graph := c.nodes[0].graph
-	tip := graph.GetTip(0)
-	if registrationCount, height := len(graph.GetBody(tip).Registrations), graph.GetFrontier(tip)[1].GetHeight(); registrationCount != 1 || height != 0 {
-		t.Errorf("the event has %d registrations and sees height %d of creator 1, expected 1 and 0", registrationCount, height)
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // advisedScenario takes the number of labs and of full nodes. Its updates have a quarter of the true size.
@@ -97,13 +98,29 @@ func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
-	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 7\n[[host]]\ncapacity_mbit = 50\n[[publish]]\nnodes = '59'\nskip = true\n"
-	text := strings.Replace(fmt.Sprintf(advisedScenario, 60, 19), "link_mbit = 250", "link_mbit = 50, stripes = 6", 1)
-	report := simulateScenario(t, 2, text+suffix)
+	report := simulateScenario(t, 2, formatSlowHoldersScenario())
 	if seconds := report.Rounds[1].PublishToDecisionSeconds.Max; seconds < 55 {
 		t.Errorf("the transfer takes %.1f s, so the advice need not adapt", seconds)
 	}
 	requireAcceptedWithin(t, report.Rounds, 59, 150)
+}
+
+// formatSlowHoldersScenario gives every full node a seventh of its declared uplink.
+func formatSlowHoldersScenario() string {
+	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 7\n[[host]]\ncapacity_mbit = 50\n[[publish]]\nnodes = '59'\nskip = true\n"
+	return strings.Replace(fmt.Sprintf(advisedScenario, 60, 19), "link_mbit = 250", "link_mbit = 50, stripes = 6", 1) + suffix
+}
+
+// See journal/bugs/bug-slow-uplinks-of-all-holders-lose-updates.md.
+func TestSlowUplinksOfAllFullNodesCostNoUpdate(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, `round 2 accepts \d+ updates`, func(t *testing.T) {
+		for _, seed := range []int{3, 8} {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf("seed = %d\n", seed)+formatSlowHoldersScenario()).Rounds, 59, 150)
+			})
+		}
+	})
 }
 
 // All labs publish a minute early, so the round closes then. The slow ones must send a third of their chunks again.
