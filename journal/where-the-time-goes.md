@@ -119,4 +119,4 @@ The last nodes of the closing and the model were mostly on hosts that had lost o
 | About 3 | The step waits for a few late attestations | 1,071 of 1,104 attestations were made by 20.7 s, and the last 16 after 21.7 s. Every node waits for those, at 0.45 cores | Not traced. Let a further holder attest at once where a stripe's attesters are slow |
 | About 2 | The vote takes 3.1 s after the cut, against 1.2 s in a round without updates | Two guesses were wrong: the aggregation's threads, and the evaluation of the cuts. Fixing both gained 0.6 s | Not traced. The tick that lengthens under lag, on the slowest relays, is the next suspect |
 
-The first cause is a property of these hosts too: three nodes share each, and other tenants take their CPU time. Labs with a machine and 1 Gbit/s each may be nearer to the simulated 7.4 s, but no run shows that.
+The first cause is a property of these hosts too: three nodes share each, and other tenants take their CPU time. Labs with a machine and 1 Gbit/s each may be nearer to the simulated 7.8 s, but no run shows that.

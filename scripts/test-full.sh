@@ -30,7 +30,10 @@ test_virtual_time() {
 
 test_races() {
   list_concurrent_packages | grep -Ev "$real_time" | run_when_idle xargs go test "${race_flags[@]}"
-  # The node's tests take about 10 minutes on one thread, so each runs in its own process.
+}
+
+# The node's tests take about 10 minutes on one thread, so each runs in its own process.
+test_node_races() {
   local node_tests=$stage_directory/node.test
   run_when_idle go test -race -c -o "$node_tests" ./internal/node
   cd internal/node
@@ -41,7 +44,7 @@ test_races() {
 test_mutants() { run_when_idle scripts/run-mutants.sh 32; }
 
 (source python/environment.sh) # Two stages use it.
-for stage in test_real_time test_python test_libraries test_virtual_time test_races test_mutants; do
+for stage in test_real_time test_python test_libraries test_virtual_time test_races test_node_races test_mutants; do
   start_stage "$stage"
 done
 wait_for_stages

@@ -177,7 +177,10 @@ func (r *runner) waitForStatus(ctx context.Context, round uint64) (api.Status, e
 	ctx, cancel := context.WithTimeout(ctx, r.idleTimeout)
 	defer cancel()
 	status, err := r.client.WaitForStatus(ctx, round, statusTimeout)
-	if r.networkID = cmp.Or(r.networkID, status.NetworkID); err == nil && status.NetworkID != r.networkID {
+	if r.networkID == "" && status.NetworkID != "" {
+		r.networkID = status.NetworkID // The first status precedes cancelLateUpload, which reads this concurrently.
+	}
+	if err == nil && status.NetworkID != r.networkID {
 		err = fmt.Errorf("%w: its id is %s, expected %s; restart the trainer", errOtherNetwork, status.NetworkID, r.networkID)
 	}
 	return status, err

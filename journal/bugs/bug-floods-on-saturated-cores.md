@@ -105,13 +105,12 @@ A forger loses only the links on which it has forged, and does so at the peak. S
 Round 1 of 150 real nodes on 8 cores had taken 49 and 50 s with 2,000 events, and later 58 to over 90 s with up to 26,000.
 
 **The long votes.** Verdicts count as progress only in the first half of the grace period. When the transfers took longer, the nodes measured a stall although verdicts still arrived. In a run that logged every own event, four nodes followed
-bombs after about 6 s of stall, and cited them in their cuts. A quorum needs every honest cut, so every node had to fetch those bombs. That rule is not new. There are two changes:
+bombs after about 6 s of stall, and cited them in their cuts. A quorum needs every honest cut, so every node had to fetch those bombs. That rule is not new. Two changes were tried in "Keep fork bombs out of the cuts while honest verdicts still arrive", and **both were removed again:**
 
-1. **Before its cut, a node follows a costly event only for the time since the newest verdicts of f+1 creators.** Faulty creators alone cannot renew that time. The rate of fetching is unchanged.
-2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so the deadline events descended from 11 of their events. By itself this did not help: 77 and over 90 s. It was removed again, because it [lost updates on slow uplinks](bug-slow-uplinks-of-all-holders-lose-updates.md). The runs below still had it.
+1. **Before its cut, a node follows a costly event only for the time since the newest verdicts of f+1 creators.** Faulty creators alone cannot renew that time. But faulty nodes could then keep needed approvals unfollowed until the cut, and lose an honest update (`TestCostlyHonestEndorserIsFollowedBeforeTheCut`). Ending the rule at five sixths of the grace period passed that test, and was not run under load.
+2. **An event with only registrations has no other-parents.** It had cited forkers that were still unknown, so the deadline events descended from 11 of their events. By itself this did not help: 77 and over 90 s. It also [lost updates on slow uplinks](bug-slow-uplinks-of-all-holders-lose-updates.md).
 
 With a period of 1 minute, which halves the grace period, the vote fell from 36 to 15 s, and no cut descended from a bomb. That is one run each.
-The tests are `TestSlowTransfersDoNotPutAForkBombIntoACut` and `TestEventWithOnlyRegistrationsHasNoOtherParents`.
 
 Cells give the sync time in seconds and the events. Bold runs broke promise 4. In the last four rows, four networks ran side by side with a period of 2 minutes, and lost no update if they finished.
 

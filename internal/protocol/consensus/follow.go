@@ -184,9 +184,5 @@ func (f *follower) needsCostlierEvents(maxCost int) bool {
 	}
 	// Every node must fetch what this one follows, so the limit grows more slowly than the rate of fetching.
 	stalledFor, honestCost := f.schedule.getStallDuration(), max(f.getFollowCost(), f.getHonestCost())
-	if !f.schedule.hasCut {
-		// A cut would make every node fetch a fork bomb that this one has followed only because the transfers were slow.
-		stalledFor = min(stalledFor, f.now-f.schedule.getHonestVerdictTime())
-	}
 	return stalledFor >= f.timing.StallStep && 2*maxCost <= honestCost<<min(stalledFor/f.timing.FollowStallStep(), 20)
 }

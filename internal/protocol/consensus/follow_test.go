@@ -31,36 +31,6 @@ func TestBannedForkerAndItsCarrierAreNotFollowed(t *testing.T) {
 	}
 }
 
-// Node 0 holds the fork bomb of creator 8 and its carrier 9. The transfers last into the second half of the grace period.
-func TestSlowTransfersDoNotPutAForkBombIntoACut(t *testing.T) {
-	const labCount, honestCount = 35, 8
-	c := newCluster(t, labCount, 10, func(options *Options) { options.BannedForkers = []genesis.Participant{8} })
-	c.nodes[8].DisableSigning()
-	c.nodes[9].DisableSigning()
-	c.isLinked = func(from, _ int) bool { return from < honestCount }
-	c.judge = func(*testNode, certificate.Header) {}
-	var tip *dag.Event
-	for range 30 {
-		tip = c.signAs(9, dag.Draft{Creator: 8, SelfParent: tip})
-		c.deliver(9, 0, tip)
-	}
-	c.deliver(9, 0, c.signAs(9, dag.Draft{Creator: 9, Parents: []*dag.Event{tip}}))
-	for lab := range labCount {
-		c.submit(lab%honestCount, c.newHeader(lab, ""))
-	}
-	for lab := range labCount {
-		c.runUntil(c.Now() + time.Second)
-		for _, node := range c.nodes[:honestCount] {
-			node.accept(c.Now(), c.newHeader(lab, ""), node.layout.GetStripes())
-		}
-	}
-	c.runToDecision(timing.VotingBound, c.nodes[:honestCount]...)
-	node := c.nodes[0]
-	if frontier := node.graph.GetFrontier(node.getOwnTip()); node.graph.GetTip(9) == nil || frontier[9] != nil {
-		t.Errorf("node 0 holds height %d of the carrier and sees height %d, expected 1 and 0", node.graph.GetTip(9).GetHeight(), frontier[9].GetHeight())
-	}
-}
-
 func TestVoteThatNeedsABannedForkerFinishes(t *testing.T) {
 	c := newCluster(t, 4, 4, func(options *Options) { options.BannedForkers = []genesis.Participant{2} })
 	c.nodes[3].DisableSigning()

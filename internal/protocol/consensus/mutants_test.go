@@ -19,7 +19,6 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"copies ignore the admission limit", "emit.go", "\tr.buffer.ChargeForOwnEvent(r.now, r.self)\n", ""},
 		{"a banned forker is never followed", "follow.go", "clear(r.follower.ancestry.BannedForkers)", "return"},
 		{"a fork retracts nothing", "follow.go", "\tif !f.hasNewForker {", "\tif true {"},
-		{"slow transfers count as a stall", "follow.go", "\tif !f.schedule.hasCut {", "\tif false {"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
 		m.Check(t, "--- FAIL: .*", "-failfast", "-skip", "Mutants", ".")

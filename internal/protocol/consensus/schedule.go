@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -144,13 +143,6 @@ func (s *schedule) getStallDuration() time.Duration {
 		return 0
 	}
 	return time.Duration(float64(max(0, s.now-s.progressAt)) * float64(s.timing.StallLag) / float64(s.timing.StallLag+s.Load.GetLag(s.now)))
-}
-
-// getHonestVerdictTime returns the latest time since which the verdicts of more than f creators were admitted, or 0.
-func (s *schedule) getHonestVerdictTime() time.Duration {
-	times := slices.Clone(s.verdictsAt)
-	slices.Sort(times)
-	return times[len(times)-1-s.config.FaultBound()]
 }
 
 // markFetchable ignores a slot that has evidence and no header.

@@ -9,6 +9,8 @@ import (
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"a note is not signed over its sequence", "note.go", ".Uint32(sequence).Bytes", ".Bytes"},
+		{"a model note is not signed over its sequence", "note.go", "return buildNoteMessage(r.config, r.number, note, signed.Sequence)",
+			"return buildNoteMessage(r.config, r.number, note, map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel])"},
 		{"a note is not signed over its kind", "note.go", "Uint8(uint8(note.Kind)).Uint32", "Uint32"},
 		{"a model statement's signature is not checked", "note.go", "slices.Contains(results[:checkCount], false)", "!results[0]"},
 		{"an old model note is not reported", "note.go", "r.output.Notes, r.unsignedNotes = append(r.output.Notes, note), ", "r.unsignedNotes = "},

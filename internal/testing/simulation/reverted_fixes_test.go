@@ -18,10 +18,6 @@ var revertedFixes = []struct {
 	containing string
 	edits      [][3]string
 }{
-	{"a model note's signature omits its sequence", "abstention", "0", "mutate_messages", [][3]string{{
-		"gossip/note.go", "return buildNoteMessage(r.config, r.number, note, signed.Sequence)",
-		"return buildNoteMessage(r.config, r.number, note, map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel])",
-	}}},
 	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
 		{"consensus/resolution.go", "t.auditRefusalCounts[index].AtLeast((creatorCount+1)/2)", "t.refusalCounts[index].AtLeast(t.config.FaultBound()+1)"},
 	}},
