@@ -1,6 +1,6 @@
 package genesis
 
-// AuditSettings configures the update audit. docs/protocol.md defines the checks.
+// AuditSettings configures the update audit. docs/internals/protocol.md defines the checks.
 type AuditSettings struct {
 	// SketchRounds and ConflictCheck have no effect. Texts of every protocol version may have their keys.
 	SketchRounds int `toml:"sketch_rounds" json:"sketch_rounds"`

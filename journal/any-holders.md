@@ -30,7 +30,7 @@ and reported that as progress to correct nodes that had never requested anything
 The vote takes 0.8 s more, and the light nodes' aggregates at least 2.35 s, or 3 s through 31 uplinks. So the ordinary day cannot go much below 26 s without fewer bytes.
 In its trace all links are full from half a second before the median publish until the end.
 
-- A withheld update's timeout began only once the links were idle. A variant of the [rule that now runs it during the transfer](../docs/protocol.md#waiting-for-updates) took the day from 30.0 to 28.7 s by itself.
+- A withheld update's timeout began only once the links were idle. A variant of the [rule that now runs it during the transfer](../docs/internals/protocol.md#waiting-for-updates) took the day from 30.0 to 28.7 s by itself.
 - After a freeze, holders pass on the incomplete updates of the frozen labs. That is progress, and restarts their timeouts: 5 s in a quarter run. At true size the cut follows the last endorsement by 1.4 s.
 - With wrong results the median node fetches 412 updates' worth, where 290 suffice. That is not traced.
 

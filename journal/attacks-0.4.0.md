@@ -7,7 +7,7 @@ The figures of that release's threat model, before the [reputations](reputation.
 All runs use the real codec at 3 bits, audit, accept rule, aggregate and outer step, without the network. The attackers' share of the full nodes endorses and approves everything.
 The attackers are 30% or just under a third of **equal** labs, or hold just under a third of the weight as many **small** labs, a few **large** ones, or labs that **overstate** their compute eightfold.
 
-Cells give the held-out **loss** of the last rounds, in nats above the honest labs alone, and the share of forged updates that is **paid**. [Scenarios](../docs/scenarios.md) defines the attacks.
+Cells give the held-out **loss** of the last rounds, in nats above the honest labs alone, and the share of forged updates that is **paid**. [Scenarios](../docs/internals/scenarios.md) defines the attacks.
 In `none` the attackers train honestly. In `share` they all publish the update that one of them trained, so one lab's credit is due.
 The target is 0.03 nats, or what the attack cost release 0.3.0 with equal labs if that is more. The thresholds were [chosen on other seeds](weights.md#the-held-out-runs).
 
@@ -139,7 +139,7 @@ would have a signal.
   and the round does not move the model.
 - **A statistical check that would refuse over a third of the weight is off for that round,** because it would refuse an honest lab. Attackers that fail the same check
   are then paid. Invalid, zero, exactly replayed and identical updates are refused however many labs publish them.
-- A faulty lab can make a substitute holder or relay [fetch](../docs/protocol.md#audit), of all updates, the stripes that it has of that lab's update.
+- A faulty lab can make a substitute holder or relay [fetch](../docs/internals/protocol.md#audit), of all updates, the stripes that it has of that lab's update.
   If pieces that could explain its deviation never arrive, the update is not endorsed, and holds the round for the whole grace period.
 - `partial_replay` is off in a stripe while the labs that repeat it, together with those of which the node has no recent piece, have over a third of the weight. The node keeps that round's pieces for the next one.
 - `no_signal` and `opposed` switch themselves off when the labs show no signal or no common direction, as with the synthetic trainer or with very different

@@ -6,7 +6,7 @@ second independent reader.
 ## Method
 
 `internal/testing/blackbox` builds the binary and acts as every lab's client. It shares no code with the product or with localnet's
-history checker. Its certificates, bans, seeds, aggregate, outer step and model hash were written from `docs/protocol.md`, and matched
+history checker. Its certificates, bans, seeds, aggregate, outer step and model hash were written from `docs/internals/protocol.md`, and matched
 the nodes bit for bit in the first run. The sealed payload hash was not specified yet, so it was written from reading `internal/update`;
 the later specification agrees with it. The bodies are chosen so that their encoding is exact.
 

@@ -139,7 +139,7 @@ CometBFT 0.40 needs 1.78 s and 9.1 MB per node to commit one header from each of
 | `100-wan`, 100 ms round trips: finality | 0.44 to 0.46 s | 0.44 to 0.47 s | 1.2 s |
 
 **Several machines:** hosts of 8 virtual cores whose speed varies by up to 2x and whose traffic passes through tunnels that use
-those cores. One run each, started as in [scenarios](../docs/scenarios.md#several-hosts). The Byzantine runs predate a fix that shortens the gossip tick
+those cores. One run each, started as in [scenarios](../docs/internals/scenarios.md#several-hosts). The Byzantine runs predate a fix that shortens the gossip tick
 after an own event.
 
 | 199 of 600 full nodes run, on 10 hosts | Finality (target 60 s) | Peak RSS | Control traffic |
@@ -164,7 +164,7 @@ figure benefits from saturation, under which nodes wake less often and verify la
 The scenarios of `scenarios/wide-area` ran on VMs of 8 cores at three sites with real round trips of 100, 175 and 250 ms, with node
 data on ext4. There are 600 full nodes, of which 90 have 100 Mbit/s uplinks and 12 have 20 Mbit/s. Publish times are log-normal and the round
 period is 120 s. Updates are **scaled** to 1/64, so that payload bytes are at least 17 times control bytes in the first two rows. Each row is one run of commit
-ebc5e79, started as in [scenarios](../docs/scenarios.md#several-hosts). No run violated a promise, and all accepted every timely honest update. At this size the
+ebc5e79, started as in [scenarios](../docs/internals/scenarios.md#several-hosts). No run violated a promise, and all accepted every timely honest update. At this size the
 checker compares the nodes' model hashes but does not recompute them.
 
 | Scenario | Cores | Finality p99 per round | Sync p99 | Target |

@@ -35,7 +35,7 @@ Simulated with CPU time, at "gossip: report a lost link at once", against 6.8 s 
 
 ## Seeds
 
-A sweep at "gossip: report a lost link at once" failed three of about 97,000 small fault plans (`fork-floods.md`) and 17 of 7,500 scenario seeds. `docs/simulation.md` has the sweep after their fixes.
+A sweep at "gossip: report a lost link at once" failed three of about 97,000 small fault plans (`fork-floods.md`) and 17 of 7,500 scenario seeds. `docs/internals/simulation.md` has the sweep after their fixes.
 
 Seed 73 at 271 full nodes took 12.5 s in the first sweep and 7.2 s in the second, **without a fix that was aimed at it.** In the failing run a restarted node signed after 5.2 s, probably
 2.25 s of them in the key check, and the cuts differed, so that the vote needed a second wave with stopped leaders. The passing run needs one wave. Running the key check beside the confirmation should widen the margin.

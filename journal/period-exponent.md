@@ -12,7 +12,7 @@ The only remedy was a vote, for which a quorum of operators must be awake.
 | Admit updates in a common order | It exists. It completes 10 to 16 of 30 updates where 15 are needed |
 | A deadline that follows each node's measured transfer | The nodes would have to agree on a measurement, and faulty labs can slow their own uploads. The alert that rested on that measurement fired on loopback |
 | Double the period if a round takes no step although half of the weight published | If few honest labs publish, faulty ones supply the rest of that half with bare headers |
-| **The same, and a third of the weight is rejected** | An honest update must have been lost. `docs/protocol.md` has the rule |
+| **The same, and a third of the weight is rejected** | An honest update must have been lost. `docs/internals/protocol.md` has the rule |
 
 The state is two bytes of the decision statement, so a node that joins needs no earlier table.
 

@@ -89,7 +89,7 @@ Transformers 5.17 cannot resume several CPU ranks from its own optimizer checkpo
 
 ## The independent checker
 
-`jinhollow_verify` was written from `docs/protocol.md` without reading the Go `certificate` package. Writing it showed seven
+`jinhollow_verify` was written from `docs/internals/protocol.md` without reading the Go `certificate` package. Writing it showed seven
 gaps in the document, since closed: the shape of a transition's statement, the order of a proof, unknown keys, an absent
 amendment, which config judges evidence, origins of removed members, and whether amendment text is normalized. It then
 accepted the documents of a running network at the first attempt, roster change and fork evidence included.

@@ -11,7 +11,7 @@ from downtime without asking someone.
 
 ## Decision
 
-Three independent detectors lead to one response, abstention through round R+2 (docs/protocol.md):
+Three independent detectors lead to one response, abstention through round R+2 (docs/internals/protocol.md):
 
 | Detector | Catches | Cost |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Reputation, and what it replaces of the audit
 
 **Problem.** Three of ten labs that mixed gradient ascent into real training were always accepted and paid, and cost a GPT up to 0.27 nats. No check on a single update can
-tell it from training, because only a lab has a gradient. [The protocol](../docs/protocol.md#standings) specifies the result. Losses below are in nats above the honest labs alone, from one run each.
+tell it from training, because only a lab has a gradient. [The protocol](../docs/internals/protocol.md#standings) specifies the result. Losses below are in nats above the honest labs alone, from one run each.
 
 ## Who computes the scores
 

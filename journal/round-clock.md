@@ -19,7 +19,7 @@ Nodes have no common clock. In 0.3.0 a node acted on its own timer, and advised 
 | Reports only choose the advice between two own bounds (0.3.0) | The table above |
 | A wall-clock time in certificates | A lab's training time would depend on its clock, and agreeing on a time costs a wave |
 | Store the deadline | It means nothing after a reboot, unless the wall clock is trusted |
-| **The (f+1)-th smallest answer to timed calls** | Never early, and late by one reply's delay. `docs/protocol.md` has the rule |
+| **The (f+1)-th smallest answer to timed calls** | Never early, and late by one reply's delay. `docs/internals/protocol.md` has the rule |
 
 ## Results
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Real processes reach a few schedules per minute, and none of them again. The promises have to hold on all.
-[The simulator](../docs/simulation.md) runs the production replica under a seed.
+[The simulator](../docs/internals/simulation.md) runs the production replica under a seed.
 
 ## Choices
 
@@ -59,7 +59,7 @@ Cells give the finished seeds, the violations, and the longest time to the decis
 | | 271 | 180 | 1 | 17.8 s | 12.4 s |
 | | 600 | 21 | 0 | 15.1 s | 10.1 s |
 
-`docs/simulation.md` has the partial sweep of 65fcf45. No seed broke agreement or the 60 s bound.
+`docs/internals/simulation.md` has the partial sweep of 65fcf45. No seed broke agreement or the 60 s bound.
 
 | Seed | Violation | State |
 |---|---|---|

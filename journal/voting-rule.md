@@ -3,7 +3,7 @@
 ## Problem
 
 600 full nodes must agree, per lab and round, on accept or exclude, within a second or two and without vote messages.
-[The protocol](../docs/protocol.md#virtual-voting) states the rule. This entry says where it came from and what failed.
+[The protocol](../docs/internals/protocol.md#virtual-voting) states the rule. This entry says where it came from and what failed.
 
 ## Sources
 

@@ -3,7 +3,7 @@
 **Problem.** Release 0.4.0 [guessed](giving-up.md) from rates, shares and possible restarts whether an update would still come, and made the guess final. Each wrong guess
 lost an update, and each fix added a timeout. The rules had 750 lines and 14 fields per update, and six open bugs concerned them.
 
-**Decision.** [One rule](../docs/protocol.md#waiting-for-updates) in package `straggler`, with a `straggler_timeout` of 3 s. The alternative, which waits the whole grace period
+**Decision.** [One rule](../docs/internals/protocol.md#waiting-for-updates) in package `straggler`, with a `straggler_timeout` of 3 s. The alternative, which waits the whole grace period
 for every lab, is the same code with 45 s.
 
 ## 3 s against 45 s

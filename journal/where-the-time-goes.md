@@ -8,7 +8,7 @@ A node needs about two cores at its peak, and the hosts' network costs some more
 
 `scenarios/scale/600-ordinary-day.toml` at true size, with `--sample --rounds 3 --setting round_period=54s` and `GOMAXPROCS=4`. Each node has an emulated link of 1 Gbit/s and round trips of 100 to 250 ms.
 Among four idle hosts, one carried 2.9 to 3.4 Gbit/s each way and wrote 320 MB/s, so three nodes just fit. Under the full load, other tenants took 18% of the median host's CPU time, 44% at the 90th percentile, and up to 68%.
-Times are seconds after the last timely publish. The shares are means over the first 90% of the nodes since their previous step, from samples of 100 ms ([definitions](../docs/scenarios.md#report)). They overlap.
+Times are seconds after the last timely publish. The shares are means over the first 90% of the nodes since their previous step, from samples of 100 ms ([definitions](../docs/internals/scenarios.md#report)). They overlap.
 
 ## Before any tuning on real hosts
 

@@ -2,7 +2,7 @@
 //
 // Every check is exact, and depends only on that update and the certified tables. So all honest nodes that have the same
 // pieces give the same verdict, and none waits for another lab. Whether an update is useful is no question of the audit:
-// package model derives its weight and its credit from the labs' scores. docs/protocol.md defines the checks.
+// package model derives its weight and its credit from the labs' scores. docs/internals/protocol.md defines the checks.
 package audit
 
 import (

@@ -12,7 +12,7 @@ import (
 // Reason identifies the check that refused an update. The values are part of the wire format.
 type Reason uint8
 
-// The reasons. docs/protocol.md defines each check.
+// The reasons. docs/internals/protocol.md defines each check.
 const (
 	ReasonUnavailable  Reason = 1
 	ReasonMalformed    Reason = 2

@@ -2,7 +2,7 @@
 // the clipped mean of the accepted updates and the outer Nesterov step. Sums over
 // updates are exact or in a fixed order, and every other operation is rounded once as
 // in IEEE 754, so every node computes the same hash.
-// docs/protocol.md specifies it, and package reference is a naive implementation.
+// docs/internals/protocol.md specifies it, and package reference is a naive implementation.
 package model
 
 import (

@@ -1,7 +1,7 @@
 // Package node runs one lab's node: a replica.Replica on a real clock, disk and network.
 //
 // One goroutine, the event loop, holds the replica and executes its output. Nothing else can reach a loop: other
-// goroutines send it tasks, and read the snapshots that it publishes. docs/architecture.md lists the goroutines.
+// goroutines send it tasks, and read the snapshots that it publishes. docs/internals/architecture.md lists the goroutines.
 package node
 
 import (

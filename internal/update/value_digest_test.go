@@ -31,7 +31,7 @@ func TestValueDigestDependsOnlyOnTheValues(t *testing.T) {
 	if digest := buildValueTree(layout, computePieceSums(layout, pieces))[1]; digest != (certificate.ValueDigest{}) {
 		t.Errorf("a zero update has digest %x, expected zero", digest)
 	}
-	// The expected value was computed from docs/protocol.md with Python's hashlib.
+	// The expected value was computed from docs/internals/protocol.md with Python's hashlib.
 	layout.SetBlock(pieces[2], 1, codec.Block{ScaleCode: 9, Plane0: 1, Plane1: 2, Plane2: 3})
 	if digest, expected := buildValueTree(layout, computePieceSums(layout, pieces))[1], "6233984c524508a481823e41b2dd681f"; hex.EncodeToString(digest[:]) != expected {
 		t.Errorf("the digest is %x, expected %s", digest, expected)

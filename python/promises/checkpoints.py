@@ -1,4 +1,4 @@
-"""The checkpoint format of docs/protocol.md, for a model of one tensor whose fragments have equal sizes."""
+"""The checkpoint format of docs/internals/protocol.md, for a model of one tensor whose fragments have equal sizes."""
 
 import json
 import struct

@@ -14,7 +14,7 @@ import (
 // The full nodes agree on a skip before any signs it. A request freezes a node's model
 // statements for one attempt. Each attempt is a binary Byzantine agreement with a rotating coordinator. It ends with the skip,
 // which needs so many requests that no other statement can get a quorum, or releases them and starts the next attempt.
-// docs/protocol.md has the rules and the proof.
+// docs/internals/protocol.md has the rules and the proof.
 
 // A skipMessage is the body of a gossip.NoteAttestation, and therefore durable:
 //

@@ -1,6 +1,6 @@
 // Package dag holds one round's event DAG: the event format, the validity
 // rules, and the buffer that admits events after their parents. It is
-// deterministic and does no I/O. docs/protocol.md specifies the bytes and rules.
+// deterministic and does no I/O. docs/internals/protocol.md specifies the bytes and rules.
 package dag
 
 import (

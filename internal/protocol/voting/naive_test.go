@@ -13,7 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// This file follows the text of docs/protocol.md, one participant at a time. It
+// This file follows the text of docs/internals/protocol.md, one participant at a time. It
 // shares no code with the evaluator, and never looks at a dag.Event.
 
 type naiveValue struct {

@@ -1,5 +1,5 @@
 // Package attack implements the adversaries that falsify a lab's update. Each is a trainer.Middleware,
-// used by localnet and by the attack matrix. docs/scenarios.md defines them.
+// used by localnet and by the attack matrix. docs/internals/scenarios.md defines them.
 package attack
 
 import (

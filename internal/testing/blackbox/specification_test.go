@@ -1,6 +1,6 @@
 package blackbox
 
-// The files *specification_test.go implement docs/protocol.md, with none of the product's code.
+// The files *specification_test.go implement docs/internals/protocol.md, with none of the product's code.
 
 import (
 	"crypto/ed25519"

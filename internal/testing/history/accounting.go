@@ -173,7 +173,7 @@ func (n *nodeHistory) isDisconnectedDuring(start, end Time) bool {
 	return n.disconnections.overlaps(start, end) || len(n.disconnections) > 1 && n.disconnections[1:].overlaps(start.add(-reconnectionTime), end)
 }
 
-// mustAbstain reports whether the process of an unclean start may sign no header in round (docs/protocol.md, "Start").
+// mustAbstain reports whether the process of an unclean start may sign no header in round (docs/internals/protocol.md, "Start").
 func (h *History) mustAbstain(start uncleanStart, round uint64, firstCut Time) bool {
 	if round < start.openRound {
 		return false

@@ -13,7 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Report is the result of a run. docs/scenarios.md defines the fields.
+// Report is the result of a run. docs/internals/scenarios.md defines the fields.
 type Report struct {
 	Violations        []Violation   `json:"violations"`
 	PeakRSSBytes      Distribution  `json:"peak_rss_bytes"`

@@ -22,7 +22,7 @@ func (s Sample) Subtract(earlier Sample) Sample {
 	}
 }
 
-// Utilization is the mean use of resources by some nodes during a phase. docs/scenarios.md defines the fields.
+// Utilization is the mean use of resources by some nodes during a phase. docs/internals/scenarios.md defines the fields.
 type Utilization struct {
 	Seconds  float64 `json:"seconds"`
 	Cores    float64 `json:"cores"`

@@ -1,5 +1,5 @@
 // Package reference is a naive transcription of "Updates and the model" in
-// docs/protocol.md. It shares no code with the packages that it checks, and
+// docs/internals/protocol.md. It shares no code with the packages that it checks, and
 // serves their tests and the history checker. It expects valid input.
 package reference
 

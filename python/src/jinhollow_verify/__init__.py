@@ -1,6 +1,6 @@
 """An independent checker of Jinhollow's round, origin and evidence documents.
 
-It implements docs/protocol.md with the standard library alone, and shares no code with the node.
+It implements docs/internals/protocol.md with the standard library alone, and shares no code with the node.
 """
 
 from jinhollow_verify.config import Config, parse_genesis

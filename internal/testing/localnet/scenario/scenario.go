@@ -1,5 +1,5 @@
 // Package scenario defines scenario files, which describe a localnet run: its
-// roster, links, adversaries and faults. docs/scenarios.md is the reference.
+// roster, links, adversaries and faults. docs/internals/scenarios.md is the reference.
 package scenario
 
 import (
