@@ -16,7 +16,7 @@ lacks brings the cut forward and not the model. The table has a fluid model with
 | Uneven hosts | 16.4 | 19.6 |
 | 30% frozen | 10.8 | 16.2 |
 
-In the real run a node's rate in its first 3 s had a correlation of 0.9 with that of the next 4 s, and a twentieth of the nodes fell to under 0.7 or 0.8 of it. So [the plan](../docs/internals/local-policy.md#the-fetch-rule) uses a measured rate, and corrects it once.
+In the real run a node's rate in its first 3 s had a correlation of 0.9 with that of the next 4 s, and a twentieth of the nodes fell to under 0.7 or 0.8 of it. So the plan uses a measured rate, and corrects it once.
 
 ## What each change gained
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestGuaranteesNameExistingTestsAndScenarios(t *testing.T) {
+func TestVerificationPageNamesExistingTestsAndScenarios(t *testing.T) {
 	repository := os.DirFS(repositoryRoot)
 	var testSources []byte
 	err := fs.WalkDir(repository, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -23,18 +23,18 @@ func TestGuaranteesNameExistingTestsAndScenarios(t *testing.T) {
 		testSources = append(testSources, source...)
 		return err
 	})
-	page, pageError := fs.ReadFile(repository, "docs/guarantees.md")
+	page, pageError := fs.ReadFile(repository, "docs/internals/verification.md")
 	if err != nil || pageError != nil {
 		t.Fatal(err, pageError)
 	}
 	for _, match := range regexp.MustCompile("`((?:Test|Fuzz)\\w+)`").FindAllStringSubmatch(string(page), -1) {
 		if !bytes.Contains(testSources, []byte("\nfunc "+match[1]+"(")) {
-			t.Errorf("docs/guarantees.md names %s, which does not exist", match[1])
+			t.Errorf("docs/internals/verification.md names %s, which does not exist", match[1])
 		}
 	}
 	for _, match := range regexp.MustCompile("`((?:faults|byzantine|operations)/[\\w-]+)`").FindAllStringSubmatch(string(page), -1) {
 		if _, err := fs.Stat(repository, "scenarios/"+match[1]+".toml"); err != nil {
-			t.Errorf("docs/guarantees.md names the scenario %s: %v", match[1], err)
+			t.Errorf("docs/internals/verification.md names the scenario %s: %v", match[1], err)
 		}
 	}
 }
