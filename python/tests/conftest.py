@@ -1,3 +1,4 @@
+import faulthandler
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -11,6 +12,38 @@ from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, AdversarialR
 from torch import nn
 
 os.environ["HF_HUB_OFFLINE"] = "1"
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    description = "print the stacks of all threads and exit if a test or the collection takes this many seconds"
+    parser.addoption("--hang-timeout", type=float, default=5 * TIMEOUT_SECONDS, help=description)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(HangTimer(config))
+
+
+class HangTimer:
+    """Needs no GIL. Unlike faulthandler_timeout, it covers the collection, the teardown after a failure and the exit."""
+
+    def __init__(self, config: pytest.Config) -> None:
+        self._config, self._stderr = config, os.dup(2)  # Each test's output is captured.
+
+    def restart_timer(self) -> None:
+        # The controller of xdist outlasts a worker's timer, so that it can name the worker's test.
+        factor = 1.5 if self._config.pluginmanager.has_plugin("dsession") else 1
+        faulthandler.dump_traceback_later(factor * self._config.getoption("hang_timeout"), exit=True, file=self._stderr)
+
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_sessionstart(self) -> None:
+        self.restart_timer()
+
+    def pytest_runtest_logstart(self) -> None:
+        self.restart_timer()
+
+    @pytest.hookimpl(trylast=True)
+    def pytest_exception_interact(self) -> None:
+        self.restart_timer()  # pytest has cancelled it.
 
 
 @pytest.fixture(scope="session")
