@@ -13,6 +13,7 @@ import signal
 import socket
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
@@ -38,6 +39,38 @@ def exit_process() -> NoReturn:
     raise SystemExit(EXIT_CODE)
 
 
+class _WakeupSocket:
+    """Receives the numbers of signals. Any thread or signal handler may poll it, and no method blocks."""
+
+    def __init__(self) -> None:
+        self.signal_time = math.inf
+        """The time at which SIGTERM was first observed."""
+        self._previous_descriptor = -1
+        self._reader, self._writer = socket.socketpair()
+        for end in (self._reader, self._writer):
+            end.setblocking(False)
+            # A descriptor that is closed during another thread's poll could be reused before that thread reads it.
+            weakref.finalize(self, end.close).atexit = False
+
+    def install_descriptor(self) -> None:
+        self._previous_descriptor = signal.set_wakeup_fd(self._writer.fileno(), warn_on_full_buffer=False)
+
+    def restore_descriptor(self) -> None:
+        if (descriptor := signal.set_wakeup_fd(-1)) >= 0:
+            with suppress(OSError, ValueError):  # The previous descriptor may have been closed.
+                signal.set_wakeup_fd(self._previous_descriptor if descriptor == self._writer.fileno() else descriptor)
+
+    def read_signals(self) -> None:
+        with suppress(OSError):
+            # SIGTERM is recorded before its byte is consumed. Otherwise a concurrent poll would miss it, and the
+            # exception of a handler that runs as recv returns would discard it.
+            for flags in (socket.MSG_PEEK, 0):
+                if signal.SIGTERM in (numbers := self._reader.recv(4096, flags)):
+                    self.signal_time = min(self.signal_time, time.monotonic())
+            if self._previous_descriptor >= 0:  # An event loop dispatches its handlers from these bytes.
+                os.write(self._previous_descriptor, numbers)
+
+
 class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
@@ -49,14 +82,17 @@ class _Watcher:
         """A handler that only a framework has installed, and that therefore counts as the default action."""
         self.is_evaluating = False
         """If set, the main thread is interrupted whatever handler the program has."""
-        self._sockets: tuple[socket.socket, ...] = ()
-        self._previous_descriptor = -1
+        self._socket: _WakeupSocket | None = None
         self._remove_hooks()
 
     @property
     def has_default_action(self) -> bool:
         """Whether the program has no handler of its own, and so expects the signal to end the process."""
         return signal.getsignal(signal.SIGTERM) == self._handle_signal
+
+    @property
+    def _signal_time(self) -> float:
+        return wakeup_socket.signal_time if (wakeup_socket := self._socket) else math.inf
 
     @property
     def _may_interrupt(self) -> bool:
@@ -69,12 +105,10 @@ class _Watcher:
             return
         if not self._owners:
             self._remove_hooks()
-            self._sockets = socket.socketpair()
-            for end in self._sockets:
-                end.setblocking(False)
-            self._previous_descriptor = signal.set_wakeup_fd(self._sockets[1].fileno(), warn_on_full_buffer=False)
+            self._socket = _WakeupSocket()
+            self._socket.install_descriptor()
             threading.Thread(
-                target=self._run_watchdog, args=(self._sockets,), name="jinhollow-sigterm", daemon=True
+                target=self._run_watchdog, args=(self._socket,), name="jinhollow-sigterm", daemon=True
             ).start()
         for number in _SIGNALS:
             if signal.getsignal(number) == signal.SIG_DFL:
@@ -82,23 +116,23 @@ class _Watcher:
         self._owners.add(close_owner)
 
     def remove_owner(self, close_owner: Callable[[], object]) -> None:
-        if self._owners != {close_owner}:
-            return self._owners.discard(close_owner)
+        if close_owner not in self._owners:
+            return
         is_unhandled = self.poll_signal() and self.has_default_action and not self._is_acknowledged
-        self._owners, self._signal_time = set(), math.inf
+        self._owners.discard(close_owner)
+        if self._owners:
+            return
         if threading.current_thread() is threading.main_thread():
             self._remove_hooks()
+        elif wakeup_socket := self._socket:
+            wakeup_socket.signal_time = math.inf
         if is_unhandled:
             signal.raise_signal(signal.SIGTERM)
 
     def poll_signal(self) -> bool:
         """Report whether SIGTERM has arrived."""
-        with self._socket_lock, suppress(OSError):
-            if self._sockets:
-                if signal.SIGTERM in (numbers := self._sockets[0].recv(4096)):
-                    self._signal_time = min(self._signal_time, time.monotonic())
-                if self._previous_descriptor >= 0:  # An event loop dispatches its handlers from these bytes.
-                    os.write(self._previous_descriptor, numbers)
+        if wakeup_socket := self._socket:
+            wakeup_socket.read_signals()
         return self._signal_time < math.inf
 
     def acknowledge_signal(self) -> None:
@@ -128,10 +162,12 @@ class _Watcher:
                     exit_process()
                 raise Interruption(EXIT_CODE)
 
-    def _run_watchdog(self, sockets: object) -> None:
+    def _run_watchdog(self, wakeup_socket: _WakeupSocket) -> None:
         main_thread, closer = threading.main_thread().ident or 0, None
-        while self._sockets is sockets:
+        while True:
             time.sleep(_POLL_SECONDS)
+            if self._socket is not wakeup_socket:
+                return
             if not self.poll_signal() or not self._owners:
                 continue
             now, progress_time = time.monotonic(), self._progress_time
@@ -156,16 +192,11 @@ class _Watcher:
         for number in _SIGNALS:
             if signal.getsignal(number) == self._handle_signal:
                 signal.signal(number, signal.SIG_DFL)
-        if self._sockets and (descriptor := signal.set_wakeup_fd(-1)) >= 0:
-            with suppress(OSError, ValueError):  # The previous descriptor may have been closed.
-                signal.set_wakeup_fd(
-                    self._previous_descriptor if descriptor == self._sockets[1].fileno() else descriptor
-                )
-        for end in self._sockets:
-            end.close()
-        self._sockets, self._signal_time, self._is_acknowledged = (), math.inf, False
+        if self._socket:
+            self._socket.restore_descriptor()
+        self._socket, self._is_acknowledged = None, False
         self._owners, self._progress_time = set(), None
-        self._socket_lock, self._main_thread_lock = threading.RLock(), threading.RLock()
+        self._main_thread_lock = threading.RLock()
 
 
 watcher = _Watcher()
