@@ -1,6 +1,6 @@
 # docker build --target node -t jinhollow .
 # docker build --target trainer -t jinhollow-trainer .
-# docs/tutorial.md shows how to run both.
+# docs/deployment.md shows how to run both.
 
 FROM golang:1.26 AS build
 WORKDIR /source

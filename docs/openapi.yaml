@@ -29,14 +29,17 @@ paths:
     get:
       operationId: getStatus
       summary: The node's state.
+      description: >-
+        While the node is not current, `phase` is none of `open`, `deciding`, `aggregating` and `paused`. In its first 10 s, a request
+        without `wait` first waits up to 3 s to become current.
       parameters:
         - name: confirm
           in: query
-          description: Ask a quorum first, so that the answer has every round finalized before the request, or is `not_current`.
+          description: Ask a quorum first, so that the answer has every round finalized before the request, or is `not_current` after 20 s.
           schema: {type: boolean}
         - name: round
           in: query
-          description: With `wait`, block until this round is open. A timeout returns the current status.
+          description: With `wait`, block until this round is open and the node is current. A timeout returns the current status.
           schema: {$ref: "#/components/schemas/Count"}
         - $ref: "#/components/parameters/Wait"
       responses:
@@ -101,10 +104,16 @@ paths:
     put:
       operationId: publishUpdate
       summary: Publish the lab's update. An identical retry succeeds again.
+      description: >-
+        A retry also repairs a damaged stored copy. After the decision it is 409 `late` if the table says `missing`. A node that has
+        lost its disk recognizes only an accepted update, and calls any other `late`.
       parameters: [{$ref: "#/components/parameters/Round"}]
       requestBody:
         required: true
-        description: Base minus trained weights as safetensors, with exactly the rows of the round's fragment as F32, F16, BF16, F64, F8_E4M3 or F8_E5M2.
+        description: >-
+          Base minus trained weights as safetensors, with exactly the rows of the round's fragment as F32, F16, BF16, F64, F8_E4M3 or F8_E5M2.
+          It omits the kinds `alias` and `local`. Its `__metadata__` may have `steps`, and the `tokens` and mean `training_loss` since the
+          previous update, which all members see and nobody verifies, and `scores` from computeScores.
         content: {application/octet-stream: {}}
       responses:
         "202":
@@ -227,6 +236,7 @@ paths:
     post:
       operationId: postProposal
       summary: Propose a change with this full node's approval. Posting a pending amendment approves it.
+      description: A node that is not current waits up to 10 s and then answers 503 `not_current`, as it does for an approval.
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [amendment], properties: {amendment: {type: string}}}}}
@@ -440,7 +450,7 @@ components:
       type: http
       scheme: bearer
       description: >-
-        api-read.token permits GET, api.token also publishing updates and reporting losses, and api-vote.token
+        api-read.token permits GET, api.token also publishUpdate, reportLoss, computeScores and postDeparture, and api-vote.token
         every request.
 
   parameters:
@@ -482,7 +492,7 @@ components:
             required: [rounds]
             properties: {rounds: {type: array, items: {$ref: "#/components/schemas/Count"}}}
     Error:
-      description: An error. api.md gives each code's status.
+      description: An error. api.md gives each code's status. A failed precondition or range is `bad_request` with 412 or 416.
       content:
         application/json:
           schema:

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The limits of the server. docs/api.md lists them.
+// The limits of the server. docs/internals/operations.md lists them.
 const (
 	maxHeaderBytes   = 16 << 10
 	maxProposalBytes = 4 << 20
