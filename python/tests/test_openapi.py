@@ -50,7 +50,7 @@ def test_get_matches_description(adversarial_run: AdversarialRun, path: str) -> 
     node = adversarial_run.node
     # The model of a later round may be pruned by now.
     round_number = 0 if path.startswith(("/v1/models", "/v1/checkpoints")) else adversarial_run.rounds[-1]["round"]
-    if path.endswith("/contributions"):
+    if path.endswith(("/contributions", "/sample")):  # Both read the aggregate, which is pruned too.
         round_number = node.create_client().get_status().finalized_round
     for participant in (0, 4, 5):
         assert call_operation(node, "get", path, round=round_number, participant=participant)[0] == 200
