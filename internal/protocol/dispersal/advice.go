@@ -82,9 +82,8 @@ func (a *advisor) computeLead(measurements Measurements) time.Duration {
 		uploadLead = a.getUploadLead(a.getUploadTime(a.getSlowestUplinkMbit()))
 	}
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
-	measuredLead := transferTime*5/4 - a.timing.Grace()*3/4
-	// The remaining quarter of the grace period does not cover the variation of a much longer transfer.
-	measuredLead += max(measurements.TransferTime-a.timing.Grace()*5/4, 0) / 2
+	// If the holders' uplinks are the limit, substitutes can make it take three quarters longer, and it must still end within the grace period.
+	measuredLead := max(transferTime*5/4-a.timing.Grace()*3/4, measurements.TransferTime*7/4-a.timing.Grace())
 	return max(uploadLead, a.timing.PublishMargin()+max(measuredLead, a.transferLead))
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/history"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // advisedScenario takes the number of labs and of full nodes. Its updates have a quarter of the true size.
@@ -113,14 +112,14 @@ func formatSlowHoldersScenario() string {
 
 // See journal/bugs/bug-slow-uplinks-of-all-holders-lose-updates.md.
 func TestSlowUplinksOfAllFullNodesCostNoUpdate(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, `round 2 accepts \d+ updates`, func(t *testing.T) {
-		for _, seed := range []int{3, 8} {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf("seed = %d\n", seed)+formatSlowHoldersScenario()).Rounds, 59, 150)
-			})
-		}
-	})
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	for _, seed := range []int{3, 8} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf("seed = %d\n", seed)+formatSlowHoldersScenario()).Rounds, 59, 150)
+		})
+	}
 }
 
 // All labs publish a minute early, so the round closes then. The slow ones must send a third of their chunks again.
