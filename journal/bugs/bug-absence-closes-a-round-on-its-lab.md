@@ -12,6 +12,8 @@ The round closed with the other labs' headers, 30 s early, and the update was `m
 **Fix.** A process that opens the round of its absence registers its session again, and any event may carry that. The withdrawal only stops the early closing. If it also counted for the start
 of the grace period, a faulty lab could send it at the closing, and so shorten the time of the other labs' uploads at some nodes.
 
-A process knows only its own absence. If a node is restarted cleanly after the notice and finishes the download in that same round, the round can still close early.
+**After a restart.** At first only the session that the round names could withdraw. A node that was restarted after the notice, and finished the download in the same round, registered a new session and still lost its update.
+Now any session withdraws the absence. A full node cannot tell whether the new process will open the round, so a restart during a long download makes that one round wait for its deadline.
+A second registration at the opening would avoid that wait, but an ordinary event may not carry it.
 
-**Test.** `TestJoinerThatFinishesEarlyWithdrawsItsAbsence`.
+**Tests.** `TestJoinerThatFinishesEarlyWithdrawsItsAbsence` and `TestJoinerThatRestartsAfterItsAbsenceIsAwaited` failed before.

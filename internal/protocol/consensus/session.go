@@ -66,8 +66,8 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 	if !isKnown {
 		lab.greatest = slices.Insert(lab.greatest, index, registration)[:min(len(lab.greatest)+1, KeptRegistrationCount)]
 	}
-	// A process that the round already names registers only to withdraw its absence.
-	if registration.NamesSession() && registration.Session == o.options.Sessions.Get(registration.Participant) && !o.schedule.returned.Has(slot) {
+	// Any session withdraws an absence, because the successor of the absent process may open the round too.
+	if registration.NamesSession() && !o.schedule.returned.Has(slot) {
 		o.schedule.returned.Add(slot)
 		lab.copyAt = o.now + o.getCopyDelay(slot)
 	}

@@ -75,8 +75,9 @@ func TestJoinerResumesItsDownloadAndIsNotAwaited(t *testing.T) {
 		t.Fatalf("got the error %v and the report %+v, expected no violation", err, report)
 	}
 	for _, round := range report.Rounds[1:5] {
-		if round.DeadlineWaitSeconds > 0.5 {
-			t.Errorf("round %d waits %.1f s for its deadline, expected that it closes with the last header", round.Round, round.DeadlineWaitSeconds)
+		// The registration after the power loss withdraws the absence of round 3.
+		if isAwaited := round.DeadlineWaitSeconds > 0.5; isAwaited != (round.Round == 3) {
+			t.Errorf("round %d waits %.1f s for its deadline, expected that only round 3 waits", round.Round, round.DeadlineWaitSeconds)
 		}
 	}
 	// The power loss ends the recovery from the first fault.
@@ -85,23 +86,35 @@ func TestJoinerResumesItsDownloadAndIsNotAwaited(t *testing.T) {
 	}
 }
 
-// The partition makes the download seem to need over a period, but it ends a minute before the deadline of round 2.
-// See journal/bugs/bug-absence-closes-a-round-on-its-lab.md.
+// formatEarlyJoinerScenario has a partition that makes the download of lab %[2]d seem to need over a period. It ends a minute before the
+// deadline of round 2. See journal/bugs/bug-absence-closes-a-round-on-its-lab.md.
+func formatEarlyJoinerScenario(fullNodeCount int, furtherFault string) string {
+	return fmt.Sprintf(`
+		labs = %[1]d
+		full_nodes = %[2]d
+		rounds = 2
+		genesis = {round_period = "2m", fragment_count = 2, update_bits = 1, result_bits = 2}
+		model = {parameters = 500_000_000, trainer = "synthetic"}
+		host = [{nodes = "full", weight = 0}]
+		link = [{round_trip = "20ms", upload_mbit = 1000, download_mbit = 1000}]
+		publish = [{median = "90s"}, {nodes = "%[2]d", before_deadline = "10s", median = "0s"}, {nodes = "full", skip = true}]
+		fault = [
+		  {kind = "kill", nodes = "%[2]d", round = 1, offset = "104s", duration = "1s", disk = "empty"},
+		  {kind = "partition", nodes = "%[2]d", round = 1, offset = "111s", duration = "40s"},
+		  `+furtherFault+`
+		]
+		expect = [{nodes = "%[2]d", rounds = "2", outcome = "accept"}]`, fullNodeCount+3, fullNodeCount)
+}
+
 func TestJoinerThatFinishesEarlyWithdrawsItsAbsence(t *testing.T) {
 	for _, fullNodeCount := range []int{4, 22} {
-		requireNoViolation(t, fmt.Sprintf(`
-			labs = %[1]d
-			full_nodes = %[2]d
-			rounds = 2
-			genesis = {round_period = "2m", fragment_count = 2, update_bits = 1, result_bits = 2}
-			model = {parameters = 500_000_000, trainer = "synthetic"}
-			host = [{nodes = "full", weight = 0}]
-			link = [{round_trip = "20ms", upload_mbit = 1000, download_mbit = 1000}]
-			publish = [{median = "90s"}, {nodes = "%[2]d", before_deadline = "10s", median = "0s"}, {nodes = "full", skip = true}]
-			fault = [
-			  {kind = "kill", nodes = "%[2]d", round = 1, offset = "104s", duration = "1s", disk = "empty"},
-			  {kind = "partition", nodes = "%[2]d", round = 1, offset = "111s", duration = "40s"},
-			]
-			expect = [{nodes = "%[2]d", rounds = "2", outcome = "accept"}]`, fullNodeCount+3, fullNodeCount))
+		requireNoViolation(t, formatEarlyJoinerScenario(fullNodeCount, ""))
+	}
+}
+
+// The process that opens round 2 is not the one that has announced the absence, and registers another session.
+func TestJoinerThatRestartsAfterItsAbsenceIsAwaited(t *testing.T) {
+	for _, fullNodeCount := range []int{4, 22} {
+		requireNoViolation(t, formatEarlyJoinerScenario(fullNodeCount, `{kind = "stop", nodes = "%[2]d", round = 2, offset = "40s", duration = "1s"},`))
 	}
 }
