@@ -16,7 +16,7 @@ import (
 const (
 	// FinalityBound is the promised time from a round's deadline, or the end of a network fault, to its certificate.
 	FinalityBound = 60 * time.Second
-	// VotingBound is the part of FinalityBound from the first cut to the certificate.
+	// VotingBound is the part of FinalityBound from the first cut of a correct node to the certificate.
 	VotingBound = 12 * time.Second
 	// MaxGrace is the grace period of every round period from 2 minutes on.
 	MaxGrace = 45 * time.Second

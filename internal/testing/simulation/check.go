@@ -24,11 +24,14 @@ const maxStartTime = 10 * time.Second
 
 // roundRecord is what the checks know about one round, across all nodes.
 type roundRecord struct {
-	number               uint64
-	config               *genesis.Config
-	context              certificate.RoundContext
-	bans                 certificate.Bans
-	openedAt, firstCutAt time.Duration
+	number   uint64
+	config   *genesis.Config
+	context  certificate.RoundContext
+	bans     certificate.Bans
+	openedAt time.Duration
+	// cutTimes holds when each honest node has cut. heldCutTimes holds, for each that has neither stopped for good nor lost
+	// its disk since, the earliest of those times among its own cut and the cuts that it has admitted.
+	cutTimes, heldCutTimes map[genesis.Participant]time.Duration
 	// deadlines holds the own deadline of each honest full node that has passed it, or has closed the round early.
 	deadlines map[genesis.Participant]time.Duration
 
@@ -50,6 +53,7 @@ func (s *simulation) getRound(context certificate.RoundContext) *roundRecord {
 		s.rounds = append(s.rounds, &roundRecord{
 			number: context.Round, config: context.Config, context: context, bans: context.Bans, openedAt: s.Now(),
 			deadlines: map[genesis.Participant]time.Duration{}, pastDeadline: map[genesis.Participant]bool{},
+			cutTimes: map[genesis.Participant]time.Duration{}, heldCutTimes: map[genesis.Participant]time.Duration{},
 			payloads: make([][]signing.Hash, len(s.Labs)), informedCuts: make([]map[genesis.Participant]bool, len(s.Labs)),
 		})
 		s.startLabs(s.rounds[context.Round-1])
@@ -101,8 +105,8 @@ func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 	if ready.Deadline {
 		s.recordDeadline(n, record)
 	}
-	if ready.Cut && record.firstCutAt == 0 {
-		record.firstCutAt = s.Now()
+	isFirstCut := ready.Cut && len(record.cutTimes) == 0
+	if record.recordCuts(s.Now(), n.id, ready); isFirstCut {
 		s.publishAll(record, AtCut, 5)
 		s.fireTrigger(AtFirstCut)
 	}
@@ -118,6 +122,33 @@ func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 		s.result.EventCount = max(s.result.EventCount, len(round.GetConsensus().GetGraph().GetEvents()))
 		s.result.ReceivedBytes = max(s.result.ReceivedBytes, int(n.host.Traffic.Channels[machine.ChannelGossip].BytesReceived))
 	}
+}
+
+func (r *roundRecord) recordCuts(now time.Duration, holder genesis.Participant, ready *gossip.Ready) {
+	recordHeldCut := func(creator genesis.Participant) {
+		if at, hasCut := r.cutTimes[creator]; hasCut {
+			r.heldCutTimes[holder] = min(cmp.Or(r.heldCutTimes[holder], at), at)
+		}
+	}
+	if ready.Cut {
+		r.cutTimes[holder] = cmp.Or(r.cutTimes[holder], now)
+		recordHeldCut(holder)
+	}
+	for _, event := range ready.Events {
+		if event.IsWitness() {
+			recordHeldCut(r.config.FullNodes[event.Creator])
+		}
+	}
+}
+
+// getVotingStart returns the time of the first honest cut that has not vanished with its holders, or the healing if that is later.
+// No node can distinguish a vanished cut from none (journal/bugs/bug-voting-bound-after-an-unsent-cut.md).
+func (s *simulation) getVotingStart(record *roundRecord) time.Duration {
+	start := s.Now()
+	for _, at := range record.heldCutTimes {
+		start = min(start, at)
+	}
+	return max(start, s.HealAt)
 }
 
 // recordDeadline lets the late labs publish once every honest node that can still sign has passed its deadline.
@@ -206,7 +237,7 @@ func (s *simulation) checkDecision(n *node, record *roundRecord, decision *certi
 	} else if decision.Statement != record.decision.Statement {
 		s.fail("agreement: round %d has two certified statements", record.number)
 	}
-	finality, votingTime := s.Now()-s.getFinalityStart(record), s.Now()-max(record.firstCutAt, s.HealAt)
+	finality, votingTime := s.Now()-s.getFinalityStart(record), s.Now()-s.getVotingStart(record)
 	if !record.config.IsFull(n.id) {
 		votingTime = 0
 	}

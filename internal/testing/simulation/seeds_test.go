@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -96,14 +95,13 @@ func TestOvertakenProposalIsNoViolation(t *testing.T) {
 
 // See journal/bugs/bug-voting-bound-after-an-unsent-cut.md.
 func TestVotingBoundHoldsAfterAnUnsentCut(t *testing.T) {
-	knownbug.ExpectFailure(t, `and the vote [\d.]+s, the bounds`, func(t *testing.T) {
-		const seed = 7101720
+	for _, seed := range []uint64{7101720, 7102174} {
 		plan := NewPlan(seed, 0)
 		plan.FragmentCount, _ = drawFragmentSettings(seed)
 		if result := Run(plan, nil); result.Violation != nil {
-			t.Error(result.Violation)
+			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
-	})
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

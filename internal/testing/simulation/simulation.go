@@ -128,6 +128,11 @@ func (s *simulation) injectFault(fault Fault) {
 			if fault.Kind == Wipe {
 				n.disk, n.isWiped = newDisk(), true
 			}
+			if fault.Kind == Stop || fault.Kind == Wipe {
+				for _, record := range s.rounds {
+					delete(record.heldCutTimes, n.id)
+				}
+			}
 			s.Schedule(drawDuration(s.random, duration), n.start)
 		}
 	}
