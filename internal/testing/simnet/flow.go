@@ -78,9 +78,18 @@ func (f *flow) holdIfBlocked(arrival func()) bool {
 }
 
 func (f *flow) deliverIfOpen(deliver func()) {
-	if f.sender.remote.isOpen() {
+	if f.sender.remote.isOpen() && f.sender.epoch >= f.from.lostEpochCount {
 		deliver()
 	}
+}
+
+// propagateClose closes the receiver's endpoint, although the sender's packets are lost.
+func (f *flow) propagateClose() {
+	f.propagate(f.from.Now(), func() {
+		if remote := f.sender.remote; remote.isOpen() {
+			remote.closeLocally()
+		}
+	})
 }
 
 func (f *flow) sendControl(byteCount int, deliver func()) {

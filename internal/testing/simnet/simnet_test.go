@@ -127,6 +127,17 @@ func TestMessagesStayOrderedThroughFaults(t *testing.T) {
 	}
 }
 
+func TestOnlyAFailedHostLosesItsPacketsInTransit(t *testing.T) {
+	for expectedCount, endProcess := range []func(*Host){(*Host).Fail, (*Host).Crash} {
+		network, hosts := startStar(HostOptions{}, HostOptions{})
+		hosts[0].Send(1, Packet{})
+		endProcess(hosts[0].Host)
+		if network.RunUntil(network.Now() + roundTrip); len(hosts[1].values) != expectedCount || hosts[1].isNeighbor[0] {
+			t.Errorf("%d packets have arrived and the link is up: %t, expected %d and false", len(hosts[1].values), hosts[1].isNeighbor[0], expectedCount)
+		}
+	}
+}
+
 func TestLinkTimesOutAndIsRedialed(t *testing.T) {
 	for name, inject := range map[string]func(*Network, *Host) func(){
 		"pause":     func(_ *Network, host *Host) func() { return host.Pause() },

@@ -134,8 +134,14 @@ func (n *node) drain() {
 	})
 }
 
+// failHost is kill without the delivery of the packets that are still in transit.
+func (n *node) failHost() {
+	n.host.Fail()
+	n.process = nil
+}
+
 func (n *node) losePower() {
-	n.kill()
+	n.failHost()
 	n.disk.dropUnsyncedWrites(n.random.Uint64())
 	n.disk.lockID = ""
 }

@@ -117,7 +117,11 @@ func (r *scenarioRun) startNodeFault(key faultKey, n *node) (end func()) {
 	case scenario.FaultStop:
 		n.drain()
 	case scenario.FaultKill:
-		n.kill()
+		if fault.Disk == scenario.DiskKept {
+			n.kill()
+		} else {
+			n.failHost()
+		}
 	case scenario.FaultPowerLoss:
 		n.losePower()
 	}
