@@ -37,8 +37,7 @@ The last row keeps most of the remaining code. A crash looks like a copy of a ru
 
 Four empty disks among ten full nodes in one round still stop the network until an [override](../docs/recovery.md#override): each may have signed in that round.
 A round lasts until its model certificate has spread. A first version of `scenarios/short/handover.toml` erased the second of four full nodes within milliseconds of the first opening of round 3, and [stalled](bugs/bug-disk-lost-at-the-opening-stalls.md) in 2 of 7 runs
-on real processes: that node alone had assembled the certificate of round 2, in which the first one abstained. The session that decision r names could safely sign model r, which would close that window.
-It is not built, because the new process would have to continue its predecessor's streams of notes.
+on real processes: that node alone had assembled the certificate of round 2, in which the first one abstained. The session that decision r names [now signs model r](model-handover.md), which closes that window.
 
 Package `signer` went from 1,785 lines to 1,303, of which the key check, now one query instead of three, has 161. The DAG, the lattice and consensus grew by about 200.
 

@@ -1,16 +1,13 @@
 # A disk that is lost at the opening of a round stalls the previous one
 
-Status: open
+Status: fixed
 
-**Symptom.** f full nodes abstain in round r after a lost disk. A further one finalizes r, and loses its disk before its model signature has left the host.
-The others then report `2 of 4 full nodes have signed the same model` until an [override](../../docs/recovery.md#override), which on one node resumed the test's network.
-With four full nodes and the loss timed to the opening, 2 of 7 runs on real processes stalled. The simulator delivers what a killed node has sent, and stalled in none of 43 such runs.
+**Symptom.** f full nodes abstained in round r after a lost disk. A further one finalized r, and lost its disk before its model signature had left the host.
+The others then reported `2 of 4 full nodes have signed the same model` until an [override](../../docs/recovery.md#override).
+With four full nodes and the loss timed to the opening, 2 of 7 runs on real processes stalled. The simulator delivered what a killed node had sent, and stalled in none of 43 such runs.
 
-**Why it is a bug.** Each of the two rounds has only f lost disks as those nodes report them, and the abstaining ones are running and named by decision r. Promise 4 therefore applies.
-An operator who [waits](../../docs/recovery.md#retention) until no node has a `not_signing_reason` avoids it, but a preempted host does not wait.
+**Cause.** The last signer completed the certificate before any peer had its signature. Its successor and the abstaining nodes could not sign in round r, which left less than a quorum.
 
-**Cause.** The last signer completes the certificate before any peer has its signature. Its successor and the abstaining nodes may not sign in round r, which leaves less than a quorum.
+**Fix.** [The session that decision r names signs model r](../model-handover.md), in place of its predecessor. A simulated host that fails loses its packets in transit.
 
-**Possible fix.** The session that decision r names could sign model r. It would have to continue its predecessor's streams of notes ([the design](../certified-handover.md)).
-
-**Test.** `TestDiskThatIsLostAtTheOpeningOfTheNextRoundStallsNoRound` is expected to fail.
+**Tests.** `TestDiskThatIsLostAtTheOpeningOfTheNextRoundStallsNoRound` and `TestLastSignerThatLosesItsDiskStallsNoRound`.

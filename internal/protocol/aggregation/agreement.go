@@ -149,7 +149,7 @@ func (m *Machine) hasComputedModel() bool {
 
 func (m *Machine) isAgreementOpen() bool {
 	r := m.round
-	return r.senders != nil && r.isSigning && r.decision != nil && !r.isSkipAgreed && r.number > m.certifiedRound
+	return r.senders != nil && m.isModelSigner() && !r.isSkipAgreed && r.number > m.certifiedRound
 }
 
 // advanceAgreement sends the messages that are due, and adopts the outcome of each finished attempt.

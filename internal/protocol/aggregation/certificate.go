@@ -57,7 +57,7 @@ func (m *Machine) advanceCertificate() {
 		NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
 		ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot, Standings: m.model.standings.Value,
 	}
-	if m.model.state == stateComputed && m.model.Round == r.number && r.isSigning && r.maySign() && m.inheritStandings(&statement) {
+	if m.model.state == stateComputed && m.model.Round == r.number && m.isModelSigner() && r.maySign() && m.inheritStandings(&statement) {
 		r.maySignAgain = false
 		if !slices.Contains(r.ownStatements, statement) {
 			r.ownStatements = append(r.ownStatements, statement)

@@ -51,6 +51,9 @@ type Options struct {
 	Random                 *rand.Rand
 	// IsSlowPeer, which may be nil, reports the full nodes that are asked for a blob only if no other can be.
 	IsSlowPeer func(genesis.Participant) bool
+	// MaySignModel, if set, reports whether the node signs the model statements and skip messages of the open round, whose
+	// decision names session for its key.
+	MaySignModel func(session certificate.Session) bool
 	// Tuning is optional.
 	Tuning *timing.Parameters
 }

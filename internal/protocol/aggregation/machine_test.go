@@ -210,6 +210,18 @@ func TestNodeThatDoesNotSignPublishesNothing(t *testing.T) {
 	}
 }
 
+func TestSupersededNodeSignsNoModelAndRequestsNoSkip(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	c.nodes[0].options.MaySignModel = func(certificate.Session) bool { return false }
+	c.nodes[3].isDown = true
+	c.runRound()
+	c.RunFor(time.Minute)
+	c.requireStall(1)
+	if err := c.nodes[0].Skip(c.Now(), 1); err == nil || len(c.nodes[0].notes) > 0 {
+		t.Errorf("got the error %v and the notes %v, expected an error and no note", err, c.nodes[0].notes)
+	}
+}
+
 func TestRepeatedSignatureCountsOnce(t *testing.T) {
 	c := newCluster(t, 4, 4, 1)
 	c.nodes[2].isDown, c.nodes[3].isDown = true, true

@@ -60,7 +60,7 @@ func (m *Machine) requestSkip() {
 func (m *Machine) advanceSkip() {
 	r := m.round
 	m.advanceAgreement()
-	if !r.isSkipAgreed || r.isSkipped || !r.isSigning || r.decision == nil || m.model.state == stateWorking {
+	if !r.isSkipAgreed || r.isSkipped || !m.isModelSigner() || m.model.state == stateWorking {
 		return
 	}
 	r.isSkipped, r.maySignAgain = true, !r.hasSignedSkip()
@@ -83,7 +83,7 @@ func (m *Machine) prepareRecovery(now time.Duration, number uint64, check func(*
 	switch {
 	case number <= m.certifiedRound:
 		return nil, fmt.Errorf("the model of round %d is already certified", number)
-	case r == nil || r.decision == nil || !r.isSigning:
+	case r == nil || !m.isModelSigner():
 		return nil, fmt.Errorf("round %d is not a decided round in which this node signs as a full node", number)
 	case r.isSkipped || r.hasSignedSkip():
 		return r, nil

@@ -35,6 +35,8 @@ type round struct {
 	// isEarly is true for the first of those, whose results the node announces, but neither attests nor fetches pieces for.
 	isEarly  bool
 	decision *certificate.DecisionStatement
+	// session is the one that decision names for the node's key.
+	session certificate.Session
 	// rollback is the model to which decision returns, or nil.
 	rollback *genesis.Rollback
 	results
@@ -105,6 +107,12 @@ func (m *Machine) SetSigning(now time.Duration, number uint64, isSigning bool) {
 	}
 }
 
+// isModelSigner reports whether the open round is decided, and the node may sign its model statements and skip messages.
+func (m *Machine) isModelSigner() bool {
+	r := m.round
+	return r.isSigning && r.decision != nil && (m.options.MaySignModel == nil || m.options.MaySignModel(r.session))
+}
+
 // SetEarlyStripes reports, before the cut, the stripes of which the node stores every piece that table accepts. Their results
 // then travel while the slowest labs still upload the other stripes. Only the first table counts (journal/fragments.md).
 func (m *Machine) SetEarlyStripes(now time.Duration, number uint64, table certificate.Table, stripes availability.StripeSet) {
@@ -131,7 +139,7 @@ func (m *Machine) Decide(now time.Duration, decision certificate.Decision) {
 	if r == nil || r.decision != nil {
 		return
 	}
-	r.decision = &decision.Statement
+	r.decision, r.session = &decision.Statement, decision.Sessions.Get(r.self)
 	if next := decision.NextConfig(r.config); next != r.config && next.Rollback != nil {
 		r.rollback = next.Rollback
 	}

@@ -20,7 +20,7 @@ func (m *Machine) advanceInterruptedRound() {
 		}
 		return
 	}
-	if r.isSigning && len(r.ownStatements) == 0 {
+	if m.isModelSigner() && len(r.ownStatements) == 0 {
 		m.requestSkip()
 	}
 }

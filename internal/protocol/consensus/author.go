@@ -13,8 +13,9 @@ import (
 type Author interface {
 	// SetEnabled switches signing on or off. It is off at first.
 	SetEnabled(isEnabled bool)
-	// Revoke switches signing off for good.
+	// Revoke switches signing off until Reinstate, regardless of SetEnabled.
 	Revoke()
+	Reinstate()
 	MaySign() bool
 	// The remaining methods require MaySign. AddEvent signs draft and admits it to graph.
 	Sign(message signing.Message) signing.Signature
@@ -23,9 +24,8 @@ type Author interface {
 }
 
 type keyAuthor struct {
-	// key is nil once it is revoked.
-	key       *signing.PrivateKey
-	isEnabled bool
+	key                  *signing.PrivateKey
+	isEnabled, isRevoked bool
 }
 
 // NewAuthor returns the Author that signs with key.
@@ -33,9 +33,11 @@ func NewAuthor(key *signing.PrivateKey) Author { return &keyAuthor{key: key} }
 
 func (a *keyAuthor) SetEnabled(isEnabled bool) { a.isEnabled = isEnabled }
 
-func (a *keyAuthor) Revoke() { a.key = nil }
+func (a *keyAuthor) Revoke() { a.isRevoked = true }
 
-func (a *keyAuthor) MaySign() bool { return a.isEnabled && a.key != nil }
+func (a *keyAuthor) Reinstate() { a.isRevoked = false }
+
+func (a *keyAuthor) MaySign() bool { return a.isEnabled && !a.isRevoked }
 
 func (a *keyAuthor) Sign(message signing.Message) signing.Signature { return a.key.Sign(message) }
 
@@ -65,6 +67,14 @@ func (r *Round) EnableNotes() {
 	r.isWithholdingEvents = true
 }
 
+// InheritNotes is EnableNotes for a process that the round's certified decision names in place of its predecessor. The
+// events and notes of that one then revoke nothing, and the Round continues its streams.
+func (r *Round) InheritNotes() {
+	r.inheritsNotes = true
+	r.author.Reinstate()
+	r.EnableNotes()
+}
+
 func (r *Round) mayEmit() bool { return r.author.MaySign() && !r.isWithholdingEvents }
 
 // DisableSigning makes the Round only observe, until EnableSigning.
@@ -81,7 +91,7 @@ func (r *Round) ReportUnknownOwnNote() {
 // ReportUnknownOwnMessage says that a peer has an event or note by this node's key that the WAL lacks.
 func (r *Round) ReportUnknownOwnMessage() {
 	isAdopting := r.options.AdoptOwnEvents && !r.author.MaySign()
-	if r.hasUnknownOwnEvent || isAdopting {
+	if r.hasUnknownOwnEvent || isAdopting || r.inheritsNotes {
 		return
 	}
 	r.hasUnknownOwnEvent = true

@@ -129,6 +129,7 @@ type Round struct {
 	hasInput bool
 
 	hasUnknownOwnEvent bool
+	inheritsNotes      bool
 }
 
 // New returns a Round that only observes until EnableSigning.

@@ -31,3 +31,24 @@ func TestOverrideAdoptsOwnNotesAfterSigningHasBegun(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessorContinuesTheStreamsOfItsPredecessor(t *testing.T) {
+	n := newNetwork(t, 4)
+	predecessor := n.newNodeAfterHandshake()
+	n.check(predecessor.PublishNote(NoteAttestation, []byte{1}))
+	n.check(predecessor.PublishNote(NoteAttestation, []byte{2}))
+	predecessor.Ready()
+	stream, successor := int(NoteAttestation)*4, n.newNodeAfterHandshake()
+	// The first note revokes the key, and the second arrives after InheritNotes.
+	for index, note := range predecessor.streams[stream].notes {
+		n.check(successor.Receive(0, 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{note}})))
+		successor.Tick(time.Duration(index+1) * time.Second)
+		if successor.Ready(); index == 0 {
+			successor.GetConsensus().InheritNotes()
+		}
+	}
+	n.check(successor.PublishNote(NoteAttestation, []byte{3}))
+	if successor.Ready(); successor.streams[stream].height != 3 {
+		t.Errorf("the own stream has %d notes, expected 3", successor.streams[stream].height)
+	}
+}

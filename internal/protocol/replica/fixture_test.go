@@ -44,6 +44,7 @@ type fixture struct {
 
 	storedHead catchup.Head
 	writeError error
+	walRecords [][]byte
 	// repairedDecision, if set, is the decision of every earlier round.
 	repairedDecision *certificate.Decision
 }
@@ -137,7 +138,7 @@ func (fakeStorage) OpenPayloads(PayloadOptions) (PayloadContents, error) {
 	return PayloadContents{}, nil
 }
 func (s fakeStorage) OpenWAL(uint64) (WAL, WALContents, error) {
-	return fakeWAL{s.f}, WALContents{}, nil
+	return fakeWAL{s.f}, WALContents{Records: s.f.walRecords}, nil
 }
 
 func (s fakeStorage) AddTrustedDecision(decision certificate.Decision) error {
@@ -209,6 +210,8 @@ type scriptedGossip struct {
 	gossip.Protocol
 	f *fixture
 }
+
+func (scriptedGossip) Restore([][]byte) error { return nil }
 
 func (g scriptedGossip) Ready() gossip.Ready {
 	g.Protocol.Ready()

@@ -25,7 +25,7 @@ func (r *Replica) startGossip(records [][]byte) error {
 			return update.VerifyReveal(round.Config.NetworkID, header, reveal)
 		},
 	})
-	round.consensus = round.gossip.GetConsensus()
+	round.consensus, round.isReplaying = round.gossip.GetConsensus(), len(records) > 0
 	if err := round.gossip.Restore(records); err != nil {
 		return err
 	}
@@ -80,6 +80,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	r.catchUp.AddRoundHeaders(r.now, ready.Headers)
 	r.relayHeaders(ready.DelayedHeaders)
 	r.aggregation.AddNotes(r.now, round.Round, ready.Notes)
+	round.isReplaying = false
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })
 	}

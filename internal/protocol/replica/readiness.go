@@ -62,5 +62,6 @@ func (r *Replica) canOpenRound() bool {
 }
 
 func (r *Replica) canRaisePermission() bool {
-	return r.round != nil && r.diskFailure == nil && r.head.CertifiedRound < r.round.Round && r.signer.GetPermission() > r.round.permission
+	return r.round != nil && !r.round.isReplaying && r.diskFailure == nil && r.head.CertifiedRound < r.round.Round &&
+		r.signer.GetPermission() > r.round.permission
 }

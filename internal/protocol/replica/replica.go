@@ -149,6 +149,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	r.aggregation = factory.NewAggregation(aggregation.Options{
 		History: options.History, Key: key, Model: r.model, Random: options.Random, IsSlowPeer: r.dispersal.IsSlowPeer, Tuning: r.timing,
 		PartialCheckpointRound: options.PartialCheckpointRound,
+		MaySignModel:           func(session certificate.Session) bool { return r.signer.MaySignModel(session) },
 	})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
 	r.relay = relay.New(r.storage, r.head.Config.NetworkID, r.timing)

@@ -44,6 +44,19 @@ func TestGossipOutputLeavesOnlyAfterItsWrite(t *testing.T) {
 	f.expect("gossip.PublishNote 1 []", "event open 1")
 }
 
+// Aggregation keeps its computed model when a round opens again, and would sign it despite an own request to skip.
+func TestReopenedRoundSignsOnlyAfterTheOutputOfItsWAL(t *testing.T) {
+	f := newFixture(t)
+	f.walRecords = [][]byte{{0}}
+	f.dropRounds()
+	if f.Ready(f.now); f.round.permission != signer.PermitNothing {
+		t.Errorf("got permission %d before the own notes, expected none", f.round.permission)
+	}
+	if f.run(); f.round.permission != signer.PermitHeader {
+		t.Errorf("got permission %d, expected %d", f.round.permission, signer.PermitHeader)
+	}
+}
+
 // The holders of round 3 depend on the table of round 1. Fixture.run fails if the replica does not wait.
 func TestRoundOpensOnceItsReferenceDecisionIsRepaired(t *testing.T) {
 	f := startFixture(t, testnetwork.New(40, 40, func(file *genesis.File) {

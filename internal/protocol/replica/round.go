@@ -58,7 +58,7 @@ type round struct {
 	permission signer.Permission
 	// isLastAsMember says that the decision removes the key. Peers refuse it once the next round is decided.
 	isLastAsMember bool
-	// transfer exists from signer.PermitNotes on. deferred holds its inputs until then.
+	// transfer exists from signer.PermitModel on. deferred holds its inputs until then.
 	transfer transfer
 	deferred []func(transfer)
 	// estimatedLead replaces transfer.GetPublishLead while transfer is nil.
@@ -67,6 +67,8 @@ type round struct {
 	// The other fields are those of a full node. consensus is that of gossip.
 	gossip    gossip.Protocol
 	consensus *consensus.Round
+	// isReplaying is true until the other machines have the output of the WAL's records, which includes the own notes.
+	isReplaying bool
 	// suspended is the last argument of transfer.SetFlooders.
 	suspended []genesis.Participant
 	// closingProof holds the NoteClosed of the first f+1 creators.

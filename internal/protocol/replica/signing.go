@@ -91,10 +91,17 @@ func (r *Replica) advanceSigner() {
 func (r *Replica) raisePermission(permission signer.Permission) {
 	round := r.round
 	previous := round.permission
-	if previous == signer.PermitNothing && !r.openTransfer() {
+	// After an abstention, the signer's header may be that of another process.
+	header := r.signer.GetOwnHeader()
+	if permission == signer.PermitModel {
+		header = nil
+	}
+	if previous == signer.PermitNothing && !r.openTransfer(header) {
 		return
 	}
-	round.permission = permission
+	if round.permission = permission; permission == signer.PermitModel {
+		round.consensus.InheritNotes()
+	}
 	if round.consensus != nil && previous < signer.PermitNotes {
 		r.aggregation.SetSigning(r.now, round.Round, true)
 		round.consensus.EnableNotes()
@@ -105,7 +112,7 @@ func (r *Replica) raisePermission(permission signer.Permission) {
 	if round.consensus != nil && permission >= signer.PermitEvents {
 		round.consensus.EnableSigning()
 	}
-	if header := r.signer.GetOwnHeader(); header != nil && previous == signer.PermitNothing {
+	if header != nil && previous == signer.PermitNothing {
 		r.releaseHeader(*header)
 	}
 }

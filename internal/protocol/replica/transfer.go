@@ -56,9 +56,8 @@ func (r *Replica) buildTransferOptions() dispersal.RoundOptions {
 }
 
 // openTransfer starts the data plane of the open round. It returns false after a disk failure.
-func (r *Replica) openTransfer() bool {
-	round, ownHeader := r.round, r.signer.GetOwnHeader()
-	options := r.buildTransferOptions()
+func (r *Replica) openTransfer(ownHeader *certificate.Header) bool {
+	round, options := r.round, r.buildTransferOptions()
 	if round.consensus != nil {
 		options.AuditStripes = round.layout.GetAuditStripes(round.consensus.GetSelf())
 	}

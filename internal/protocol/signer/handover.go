@@ -46,7 +46,7 @@ func (s *Signer) finishHandover() {
 	sessions := []certificate.Session{0, s.handover.session}
 	if s.rounds.session == s.handover.session && (!slices.Equal(s.record.Sessions, sessions) || s.record.LockID != s.options.LockID) {
 		s.record.Sessions, s.record.LockID, s.record.Cause, s.isRecordChanged = sessions, s.options.LockID, "", true
-		s.handover.stopped = sessions
+		s.handover.stopped, s.record.SuspectSessions = sessions, nil
 	}
 }
 
@@ -68,6 +68,7 @@ func (s *Signer) isUncertain(round uint64, session certificate.Session) bool {
 // discardSession ends all signing under a session of which the directory lacks a signature.
 func (s *Signer) discardSession(session certificate.Session, cause string) {
 	if index := slices.Index(s.record.Sessions, session); index >= 0 {
+		s.suspectSessions(s.handover.session)
 		s.record.Sessions = slices.Delete(slices.Clone(s.record.Sessions), index, index+1)
 		s.record.Cause, s.isRecordChanged = cause+": the directory is old, or another process uses the key", true
 		if session == s.handover.session {

@@ -14,6 +14,7 @@ func (s *Signer) checkWALLength() {
 		return
 	}
 	if count := open.CountSyncedRecords(); count < s.record.WALRecordCount {
+		s.suspectSessions(0)
 		s.discardSession(s.rounds.session, fmt.Sprintf("the WAL of round %d has %d of its %d synced records", open.Number, count, s.record.WALRecordCount))
 	}
 }

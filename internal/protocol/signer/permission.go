@@ -15,8 +15,11 @@ type Permission uint8
 const (
 	// PermitNothing: the node only observes.
 	PermitNothing Permission = iota
-	// PermitNotes: it runs the data plane, sends a header that it has signed before, and signs notes. None of that can
-	// become evidence.
+	// PermitModel: the round's decision names a session of the directory, which lacks that of the round's events. A full
+	// node runs the data plane, and continues its predecessor's streams of notes.
+	PermitModel
+	// PermitNotes: the node runs the data plane, sends a header that it has signed before, and signs notes. None of that can
+	// become evidence. Model statements also require MaySignModel.
 	PermitNotes
 	// PermitEvents: a full node votes.
 	PermitEvents
@@ -28,7 +31,11 @@ const (
 func (s *Signer) GetPermission() Permission {
 	round, session := s.rounds.open.Number, s.rounds.session
 	switch {
-	case round == 0 || s.state != stateRunning || !s.hasSession(round, session) || s.isWALDeleted(round) || s.awaitsOwnEvents():
+	case round == 0 || s.state != stateRunning || s.isWALDeleted(round) || s.awaitsOwnEvents():
+		return PermitNothing
+	case !s.hasSession(round, session) && s.inheritsModel():
+		return PermitModel
+	case !s.hasSession(round, session):
 		return PermitNothing
 	case !s.isConfirmed(round, session) && round == 1 && s.isFounder && s.options.Recovery == RecoveryAutomatic:
 		return PermitNotes

@@ -26,6 +26,8 @@ type Record struct {
 	// signature. Cause says why it has none that a decision names.
 	Sessions []certificate.Session `json:"sessions,omitempty"`
 	Cause    string                `json:"cause,omitempty"`
+	// SuspectSessions are the Sessions that the directory had when it proved to be old or copied. They inherit no model.
+	SuspectSessions []certificate.Session `json:"suspect_sessions,omitempty"`
 	// StoppedSessions are the Sessions under which nothing was signed after this record. There are none while a process
 	// runs, so a copy of its directory looks like a crash.
 	StoppedSessions []certificate.Session `json:"stopped_sessions,omitempty"`

@@ -88,13 +88,14 @@ func (s *Signer) addSession(session certificate.Session) {
 }
 
 // startQuery sends the registration to a sample, of which one honest node suffices to carry it. A process that resumes the
-// round asks a quorum, except at the founding, when all nodes ask at once. In an uncertain round it goes on to all.
+// round or its model asks a quorum, except at the founding, when all nodes ask at once. In an uncertain round it goes on to all.
 func (s *Signer) startQuery() {
 	r, named := &s.registration, s.head.Sessions.Get(s.role.Self)
 	r.query.Cancel()
 	r.tally = tally{requiredCount: s.role.GetQuorumSize(), otherCount: len(s.head.Config.FullNodes) - (s.head.Config.Quorum() - s.role.GetQuorumSize())}
 	peers, target := s.role.OrderPeers(), r.requiredCount
 	switch {
+	case !s.hasSession(r.Round, named) && s.role.IsFull && s.mayInheritEarlierSession():
 	case !s.hasSession(r.Round, named) || named == r.Session:
 		peers, target = s.role.ShufflePeers(s.options.Random), s.role.GetSampleSize()
 	case s.isFounding():
@@ -143,6 +144,7 @@ func (s *Signer) checkOwnRegistration(peer genesis.Participant, other certificat
 		s.yieldToSuccessor(fmt.Sprintf("it has registered with participant %d", peer))
 	}
 	if other.Round == round && !slices.Contains(s.record.Sessions, other.Session) && !s.AdoptsOwnEvents(round) {
+		s.suspectSessions(s.handover.session)
 		s.discardSession(s.head.Sessions.Get(s.role.Self), "a process that the data directory does not record has run with this key")
 	}
 	if other.Round == round && other.Compare(r.Registration) > 0 {

@@ -29,8 +29,8 @@ type Round struct {
 type roundState struct {
 	// open has Number 0 if no round is open.
 	open Round
-	// session is the one that may sign in open.
-	session certificate.Session
+	// session is the one that may sign in open. nextSession is the one that its certified decision names, or 0.
+	session, nextSession certificate.Session
 	// lastWALRound is the last round whose own messages the disk accounts for.
 	lastWALRound uint64
 	// peerHeaders and peerEvents are the own messages that registrations have revealed, from the open round on.
@@ -48,11 +48,18 @@ func (s *Signer) OpenRound(round Round) {
 	r := &s.rounds
 	s.CloseRound()
 	r.open, r.session, s.isChanged = round, s.head.Sessions.Get(round.Self), true
+	s.followDecision()
 	s.finishHandover()
 	s.checkWALLength()
 	r.peerHeaders = slices.DeleteFunc(r.peerHeaders, func(header certificate.Header) bool { return header.Round < round.Number })
 	r.peerEvents = slices.DeleteFunc(r.peerEvents, func(claim certificate.EventClaim) bool { return claim.Round < round.Number })
 	s.compareWithOpenRound()
+}
+
+func (s *Signer) followDecision() {
+	if r, decision := &s.rounds, s.head.Decision; decision != nil && decision.Statement.Round == r.open.Number {
+		r.nextSession = decision.Sessions.Get(r.open.Self)
+	}
 }
 
 // CloseRound says that the node has finished or dropped the open round.
@@ -61,7 +68,7 @@ func (s *Signer) CloseRound() {
 	if r.open.CountSyncedRecords != nil && !s.isWALDeleted(r.open.Number) {
 		s.record.WALRound, s.record.WALRecordCount = r.open.Number, r.open.CountSyncedRecords()
 	}
-	r.open, r.isClosed, r.hasCut, r.isRevoked = Round{}, false, false, false
+	r.open, r.nextSession, r.isClosed, r.hasCut, r.isRevoked = Round{}, 0, false, false, false
 	r.standbyEnd.Clear()
 }
 

@@ -3,6 +3,7 @@
 //
 // Each process draws a session, and registers it in every round until a decision names it. It may sign in round r if
 // decision r-1 names its session. All processes of a key read the same decision, so that rule needs no reply and no timer.
+// The model of round r belongs to the session that decision r names (model.go).
 //
 // A restarted process may also resume a round that names an earlier session of its own data directory. A copy of the
 // directory has the same sessions, so a quorum must first confirm that it knows no other process in that round.
@@ -93,6 +94,7 @@ type Machine interface {
 	CloseRound()
 	AdoptsOwnEvents(round uint64) bool
 	GetPermission() Permission
+	MaySignModel(session certificate.Session) bool
 	GetOwnHeader() *certificate.Header
 	GetRefusal() Refusal
 	AnnounceAbsence(now time.Duration)
@@ -172,6 +174,7 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 		s.role = catchup.FindRole(head.Config, s.options.Key.Public())
 	}
 	s.head, s.history = head, history
+	s.followDecision()
 	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
 	if history == catchup.StateCurrent || history == catchup.StateOverdue {
 		s.currentThrough = head.CertifiedRound + 1

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 )
@@ -27,6 +30,8 @@ type handoverRun struct {
 	// processes holds every host that has had the key. backups are copies of their disks.
 	processes []*node
 	backups   []*disk
+	// modelSigners holds the host that has signed each round's model.
+	modelSigners map[uint64]*node
 	// isCalm says that only the last process runs, and no further fault follows.
 	isCalm bool
 }
@@ -35,10 +40,43 @@ func (h *handoverRun) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(h.draws.Int64N(int64(limit)))
 }
 
+// modelCheckingFactory makes the aggregation of one of the lab's hosts report its model statements.
+type modelCheckingFactory struct {
+	replica.Factory
+	checkSigner func()
+}
+
+type modelCheckingAggregation struct {
+	replica.Aggregation
+	checkSigner func()
+}
+
+func (f modelCheckingFactory) NewAggregation(options aggregation.Options) replica.Aggregation {
+	return modelCheckingAggregation{f.Factory.NewAggregation(options), f.checkSigner}
+}
+
+func (a modelCheckingAggregation) Ready() aggregation.Ready {
+	ready := a.Aggregation.Ready()
+	if slices.ContainsFunc(ready.Notes, func(note aggregation.Note) bool { return note.Kind == gossip.NoteModel }) {
+		a.checkSigner()
+	}
+	return ready
+}
+
+func (h *handoverRun) addProcess(n *node) {
+	n.keepsWAL, n.hasRival, h.processes = true, true, append(h.processes, n)
+	n.factory = modelCheckingFactory{n.factory, func() {
+		round := n.storage.head.CertifiedRound + 1
+		if h.modelSigners[round] = cmp.Or(h.modelSigners[round], n); h.modelSigners[round] != n {
+			h.fail("two hosts of the lab have signed the model of round %d", round)
+		}
+	}}
+}
+
 func (h *handoverRun) startProcess(d *disk) {
 	n := h.newScenarioNode(h.lab)
-	n.disk, n.host.IsBehindNAT, n.keepsWAL, n.hasRival = d, true, true, true
-	h.processes = append(h.processes, n)
+	n.disk, n.host.IsBehindNAT = d, true
+	h.addProcess(n)
 	n.start()
 	if h.draws.IntN(3) == 0 {
 		// A start takes about a second, so this hits each of its steps.
@@ -98,7 +136,8 @@ func checkHandovers(t *testing.T, seed uint64) (replacementCount, headerCount in
 		publish = [{median = "3s", sigma = 0.5, max = "8s"}]
 		adversary = [{kind = "lie_to_joiner", nodes = "%d"}]`, seed, roundCount, 4+seed%3))}
 	first, publishedRounds := h.nodes[h.lab], map[uint64]bool{}
-	first.keepsWAL, first.hasRival, h.processes = true, true, []*node{first}
+	h.modelSigners = map[uint64]*node{}
+	h.addProcess(first)
 	h.handleEvent = func(n *node, event replica.Event) {
 		h.recordEvent(n, event)
 		switch {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/history"
@@ -23,6 +24,33 @@ func TestModelIsTimelyAfterALostDiskOnALossyPath(t *testing.T) {
 	t.Parallel()
 	if _, err := drawScenario(1884, 0).check(t.Context(), nil); err != nil {
 		t.Error(err)
+	}
+}
+
+// f full nodes abstain in round 2. A slow one signs its model last, and fails with the only certificate.
+// See journal/bugs/bug-disk-lost-at-the-opening-stalls.md.
+func TestLastSignerThatLosesItsDiskStallsNoRound(t *testing.T) {
+	t.Parallel()
+	for _, faultBound := range []int{1, 2, 5} {
+		for _, stripeCount := range []int{1, 4} {
+			for _, disk := range []string{"empty", "old"} {
+				report := requireNoViolation(t, fmt.Sprintf(`
+					labs = %d
+					rounds = 4
+					genesis = {round_period = "1m", stripes = %d}
+					model = {parameters = 100_000, trainer = "synthetic"}
+					link = [{round_trip = "100ms"}]
+					host = [{nodes = "0", fsync_delay = "500ms"}]
+					publish = [{median = "30s"}]
+					fault = [
+					  {kind = "kill", nodes = "1-%d", round = 2, offset = "5s", duration = "1s", disk = %q},
+					  {kind = "kill", nodes = "0", round = 2, trigger = "first_model", duration = "1s", disk = "empty"},
+					]`, 3*faultBound+1, stripeCount, faultBound, disk))
+				if len(report.Rounds) != 4 {
+					t.Errorf("with f = %d, %d stripes and %s disks, %d of 4 rounds have finished", faultBound, stripeCount, disk, len(report.Rounds))
+				}
+			}
+		}
 	}
 }
 
