@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/wal"
@@ -61,6 +63,45 @@ func (s *inputSweep) floodWithReconnects(kind inputType, inputsPerLink int, buil
 	return responseCount
 }
 
+func encodeGossipHello(round uint64) []byte {
+	return gossip.EncodeBatch(round, &gossip.Batch{Handshake: gossip.Batch_HANDSHAKE_HELLO})
+}
+
+// getMaxHelloCount returns the number of hellos that gossip answers in a flood. The first of each link is free, and the
+// account of redundant input covers 16. The peer's budget admits 8 at once, 8 per second, and one whose cost becomes a debt.
+func getMaxHelloCount(duration time.Duration) int {
+	return floodLinkCount + 16 + int(8*(1+duration.Seconds())) + 1
+}
+
+// Each hello follows the reply to the previous one. So no two share a reply, and the count does not depend on the
+// order of goroutines.
+func TestReconnectsRenewNoHelloOfGossip(t *testing.T) {
+	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: time.Hour}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		s := startInputSweep(w, w.Labs[3])
+		defer func() { s.host.Close() }()
+		var replyCount atomic.Int64
+		var start time.Time
+		for range floodLinkCount {
+			s.replaceHost()
+			host, hello := s.host, encodeGossipHello(s.round)
+			host.Handle(machine.ChannelGossip, func(_ context.Context, _ genesis.Participant, data []byte) {
+				if _, batch, err := gossip.DecodeBatch(data); err == nil && batch.Handshake == gossip.Batch_HANDSHAKE_REPLY {
+					replyCount.Add(1)
+					host.Send(0, machine.ChannelGossip, hello)
+				}
+			})
+			time.Sleep(10 * time.Millisecond) // The node drops a hello that precedes its own.
+			start = cmp.Or(start, time.Now())
+			host.Send(0, machine.ChannelGossip, hello)
+			time.Sleep(floodLinkTime)
+		}
+		if count, maxCount := int(replyCount.Load()), getMaxHelloCount(time.Since(start)); count > maxCount || count < maxCount-floodLinkCount {
+			t.Errorf("%d replies, expected %d to %d", count, maxCount-floodLinkCount, maxCount)
+		}
+	})
+}
+
 // Together, the links ask for more than the budget admits. The test is serial, because it measures the whole process.
 func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
 	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: time.Hour}
@@ -74,7 +115,7 @@ func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
 			data, burst, minCount := []byte(nil), 32, 3
 			switch kind.channel {
 			case machine.ChannelGossip:
-				data, burst = gossip.EncodeBatch(s.round, &gossip.Batch{Handshake: gossip.Batch_HANDSHAKE_HELLO}), 14
+				data, burst = encodeGossipHello(s.round), 14
 			case machine.ChannelNode:
 				data = nodepb.Encode(&nodepb.Message{RequestCertificates: true, AddressRecords: s.listAddressRecords(32)})
 			case machine.ChannelSync:
@@ -96,6 +137,10 @@ func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
 			start, before := time.Now(), countAllocatedBytes()
 			responseCount := s.floodWithReconnects(kind, min(max(burst, 8), 600), func() []byte { return data })
 			maxCount := int(float64(burst)*(1+time.Since(start).Seconds())) + 2*floodLinkCount
+			if kind.channel == machine.ChannelGossip {
+				// Each link has the node's own hello. The last batch of queued hellos gets its second reply before it is charged.
+				maxCount = getMaxHelloCount(time.Since(start)) + floodLinkCount + 1
+			}
 			if allocation := countAllocatedBytes() - before; responseCount < minCount || responseCount > maxCount || allocation > maxInputAllocation+maxCount*8<<10 {
 				t.Errorf("channel %v: %d responses, expected %d to %d, and %d allocated bytes", kind.channel, responseCount, minCount, maxCount, allocation)
 			}
