@@ -264,7 +264,8 @@ func (c *checker) checkUpdates() {
 			c.reportf("single update", "lab %d got 202 for variants %d and %d in round %d", e.lab, variant, e.variant, e.round)
 		}
 		acknowledged[slot] = e.variant
-		if decisionTime, found := decisionTimes[slot]; found && firstSendTimes[e.updateID].After(decisionTime) {
+		// A replaced process that wakes has yet to learn the rounds that its replacement has reported.
+		if decisionTime, found := decisionTimes[slot]; found && !e.isToReplacedHost && firstSendTimes[e.updateID].After(decisionTime) {
 			c.reportf("late update", "update %+v got 202 after its node had reported the round", e.updateID)
 		}
 	}

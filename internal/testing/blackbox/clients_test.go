@@ -43,6 +43,8 @@ type exchange struct {
 	start, end time.Time
 	// diskGeneration counts the replacements of the lab's disk. It is -1 if one overlapped the request.
 	diskGeneration int
+	// isToReplacedHost says that another process had taken the lab's key and endpoint.
+	isToReplacedHost bool
 	// statusCode is 0 without a response.
 	statusCode int
 	// body is the response, or the hash of a model's weights.
@@ -117,6 +119,7 @@ func (w *workload) sendRequestTo(target *endpoint, path string, id updateID) exc
 		method, body = http.MethodPut, id.encodeBody()
 	}
 	e := exchange{updateID: id, path: path, start: time.Now(), diskGeneration: int(c.diskGeneration.Load())}
+	e.isToReplacedHost = target != c.endpoint.Load()
 	request, _ := http.NewRequest(method, target.APIURL+url, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+target.APIToken)
 	if response, err := httpClient.Do(request); err == nil {
