@@ -56,6 +56,7 @@ func TestScripts(t *testing.T) {
 			"train-poisoned": trainOnPoisonedData,
 			"loss-exceeds":   compareLosses,
 			"download-chain": downloadChain,
+			"find-round":     findRound,
 			"write-entries":  writeEntries,
 		},
 	})
@@ -144,6 +145,23 @@ func downloadDocument(script *testscript.TestScript, isNegated bool, args []stri
 	}
 	script.Check(err)
 	script.Check(os.WriteFile(script.MkAbs(args[3]), document, 0o600))
+}
+
+// findRound implements "find-round API_ADDRESS TOKEN_FILE PATTERN". It advances $ROUND to the first round whose document matches.
+func findRound(script *testscript.TestScript, _ bool, args []string) {
+	client, pattern := newScriptClient(script, args[0], args[1]), regexp.MustCompile(args[2])
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), scriptTimeout)
+	defer cancel()
+	round, err := strconv.Atoi(script.Getenv("ROUND"))
+	script.Check(err)
+	for ; ; round++ {
+		var document json.RawMessage
+		if script.Check(client.GetJSON(ctx, fmt.Sprintf("/v1/rounds/%d?wait=%.0fs", round, scriptTimeout.Seconds()), &document)); pattern.Match(document) {
+			script.Setenv("ROUND", strconv.Itoa(round))
+			return
+		}
+	}
 }
 
 // openIdleConnections implements "connect COUNT ADDRESS". The connections stay open until the script ends.
