@@ -9,4 +9,4 @@ source ./environment.sh
 uv pip install --quiet --no-deps --python "$environment_directory" --target "$tools_directory/libraries" --requirements requirements-libraries.txt
 export JINHOLLOW_BINARY=$tools_directory/libraries/jinhollow
 go build -o "$JINHOLLOW_BINARY" ../cmd/jinhollow
-PYTHONPATH=$PYTHONPATH:$tools_directory/libraries OMP_NUM_THREADS=1 pytest --quiet tests/test_libraries.py "$@"
+PYTHONPATH=$PYTHONPATH:$tools_directory/libraries OMP_NUM_THREADS=1 pytest --quiet ${JINHOLLOW_TEST_GPT2:+--hang-timeout=7200} tests/test_libraries.py "$@"
