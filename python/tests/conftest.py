@@ -1,7 +1,8 @@
 import faulthandler
 import os
+import socket
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,8 @@ from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, AdversarialR
 from torch import nn
 
 os.environ["HF_HUB_OFFLINE"] = "1"
+
+PORT_BLOCK_SIZE = 32
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -71,6 +74,27 @@ def start_network(
             return stack.enter_context(run_localnet(binary, tmp_path, model, **options))
 
         yield start_localnet
+
+
+def listen_if_free(port: int) -> socket.socket | None:
+    with suppress(OSError):
+        return socket.create_server(("127.0.0.1", port))
+    return None
+
+
+@pytest.fixture
+def addresses() -> Iterator[list[str]]:
+    """A block of loopback ports, leased as in localnet/ports.go. Any socket could take a released ephemeral port."""
+    for first_port in range(10_000, 32_768 - PORT_BLOCK_SIZE, PORT_BLOCK_SIZE):
+        if guard := listen_if_free(first_port):
+            with guard, ExitStack() as stack:
+                probes = filter(None, map(listen_if_free, range(first_port + 1, first_port + PORT_BLOCK_SIZE)))
+                ports = [stack.enter_context(probe).getsockname()[1] for probe in probes]
+                stack.close()
+                if len(ports) > 2 * LAB_COUNT:
+                    yield [f"127.0.0.1:{port}" for port in ports]
+                    return
+    pytest.fail("no block of ports is free")
 
 
 ADVERSARIAL_SCENARIO = """

@@ -19,7 +19,7 @@ import yaml
 from localnet import REPOSITORY
 from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, Trainer, create_model, start_thread
 from test_lifecycle import wait_until
-from test_tls import find_unused_addresses, wait_until_listening
+from test_tls import wait_until_listening
 
 import jinhollow
 
@@ -37,10 +37,18 @@ while True:
 
 
 def list_process_tree(pid: int) -> list[int]:
-    children = [
-        int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()
-    ]
+    children: list[int] = []
+    with suppress(FileNotFoundError, ProcessLookupError):  # The process may exit at any time, and so may each thread.
+        for thread_directory in list(Path(f"/proc/{pid}/task").iterdir()):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                children += map(int, (thread_directory / "children").read_text().split())
     return [pid, *(descendant for child in children for descendant in list_process_tree(child))]
+
+
+def signal_processes(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
 
 
 def is_running(pid: int) -> bool:
@@ -58,8 +66,7 @@ def start_job(command: list[Any], directory: Path, binary: Path) -> Iterator[sub
             yield process
         finally:
             if process.poll() is None:
-                for pid in list_process_tree(process.pid):
-                    os.kill(pid, signal.SIGKILL)
+                signal_processes(list_process_tree(process.pid), signal.SIGKILL)
 
 
 class SlurmJob:
@@ -79,9 +86,7 @@ class SlurmJob:
 
         It repeats SIGTERM at the end of GraceTime, which may be in any phase of the stop.
         """
-        for target in [pid, *list_process_tree(pid)]:
-            with suppress(ProcessLookupError):
-                os.kill(target, signal.SIGTERM)
+        signal_processes([pid, *list_process_tree(pid)], signal.SIGTERM)
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while is_running(pid) and time.monotonic() < deadline:
             os.kill(pid, signal.SIGTERM)
@@ -126,9 +131,9 @@ def run_command(binary: Path, directory: Path, arguments: str) -> None:
     subprocess.run([binary, *arguments.split()], cwd=directory, check=True)
 
 
-def found_network(binary: Path, directory: Path) -> list[str]:
-    """Return the peer addresses of the full nodes, their API addresses, and that of the light node in `node`."""
-    addresses, labs = find_unused_addresses(2 * LAB_COUNT + 1), range(LAB_COUNT)
+def found_network(binary: Path, directory: Path, addresses: list[str]) -> None:
+    """`addresses` start with the peer addresses of the full nodes. The last is that of the API of the light node."""
+    labs = range(LAB_COUNT)
     jinhollow.save_model(create_model(), directory / "model.safetensors")
     (directory / "train.py").write_text(PROGRAM)
     for lab in labs:
@@ -139,15 +144,14 @@ def found_network(binary: Path, directory: Path) -> list[str]:
     entries = " ".join(f"{lab}.toml" for lab in [*labs, "lab"])
     run_command(binary, directory, f"genesis create --model model.safetensors --set round_period=4s {entries}")
     run_command(binary, directory, f"init node --api-tls-host localhost --api-address {addresses[-1]}")
-    return addresses
 
 
 @pytest.mark.parametrize("job_class", [SlurmJob, KubernetesJob])
 def test_job_starts_with_empty_disk_and_keeps_update_when_preempted(
-    binary: Path, tmp_path: Path, job_class: Any
+    binary: Path, tmp_path: Path, addresses: list[str], job_class: Any
 ) -> None:
-    addresses, labs = found_network(binary, tmp_path), range(LAB_COUNT)
-    job = job_class(tmp_path, addresses[-1])
+    found_network(binary, tmp_path, addresses)
+    job, labs = job_class(tmp_path, addresses[-1]), range(LAB_COUNT)
 
     with ExitStack() as stack:
         clients = []
@@ -185,8 +189,8 @@ def test_job_starts_with_empty_disk_and_keeps_update_when_preempted(
         assert clients[0].get_origin(round_number, LAB_COUNT)["outcome"] == "accept"
 
 
-def test_node_exits_with_its_trainer(binary: Path, tmp_path: Path) -> None:
-    found_network(binary, tmp_path)
+def test_node_exits_with_its_trainer(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
     for arguments, expected_code in ([binary, "status"], 0), (["false"], 1), (["absent-trainer"], 2):
         assert (
             subprocess.call([binary, "node", "--config=node/node.toml", "--", *arguments], cwd=tmp_path)
@@ -204,10 +208,17 @@ def test_node_exits_with_its_trainer(binary: Path, tmp_path: Path) -> None:
     ids=["timeout", "second signal", "killed node"],
 )
 def test_trainer_ends_with_its_node(
-    binary: Path, tmp_path: Path, flags: list[str], ignored_signals: str, signals: list[int], expected_code: int
+    binary: Path,
+    tmp_path: Path,
+    addresses: list[str],
+    flags: list[str],
+    ignored_signals: str,
+    signals: list[int],
+    expected_code: int,
 ) -> None:
-    found_network(binary, tmp_path)
-    script = f"trap '' {ignored_signals}; touch started; exec sleep {2 * TIMEOUT_SECONDS}"
+    found_network(binary, tmp_path, addresses)
+    # `touch` would be a third process in the tree.
+    script = f"trap '' {ignored_signals}; : >started; exec sleep {2 * TIMEOUT_SECONDS}"
     command = [binary, "node", "--config=node/node.toml", *flags, "--", "sh", "-c", script]
     with start_job(command, tmp_path, binary) as process:
         wait_until((tmp_path / "started").exists)

@@ -157,10 +157,9 @@ def test_trainer_waits_when_its_key_is_replaced(
     propose_change(binary, nodes, f"--replace-key=4={tmp_path / 'lab.toml'}")
     propose_change(binary, nodes[3:], f"--replace-key=4={tmp_path / 'lab.toml'}")
     wait_until(lambda: client.get_status().phase in ("removed", "replaced"))
-    time.sleep(1)  # The client polls the status.
+    wait_until(lambda: "restart the node with the new key_file" in caplog.text)
     job.run_steps(2)
     lab.abort()
-    assert "restart the node with the new key_file" in caplog.text
 
 
 def test_lab_of_weight_zero_has_no_shard(start_network: StartNetwork) -> None:

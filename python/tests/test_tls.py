@@ -1,4 +1,3 @@
-import socket
 import subprocess
 import time
 from contextlib import ExitStack
@@ -8,12 +7,6 @@ import pytest
 from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, Trainer, create_model, start_thread
 
 import jinhollow
-
-
-def find_unused_addresses(address_count: int) -> list[str]:
-    with ExitStack() as stack:
-        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(address_count)]
-        return [f"127.0.0.1:{server.getsockname()[1]}" for server in servers]
 
 
 def wait_until_listening(client: jinhollow.Client) -> None:
@@ -27,11 +20,11 @@ def wait_until_listening(client: jinhollow.Client) -> None:
             time.sleep(0.1)
 
 
-def test_network_founded_with_commands_trains_over_tls(binary: Path, tmp_path: Path) -> None:
+def test_network_founded_with_commands_trains_over_tls(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
     def run_command(arguments: str) -> None:
         subprocess.run([binary, *arguments.split()], cwd=tmp_path, check=True)
 
-    addresses, labs = find_unused_addresses(2 * LAB_COUNT), range(LAB_COUNT)
+    labs = range(LAB_COUNT)
     jinhollow.save_model(create_model(), tmp_path / "model.safetensors")
     for lab in labs:
         run_command(f"keygen --name {lab} --address {addresses[lab]} --key {lab}.key --entry {lab}.toml")
