@@ -36,8 +36,8 @@ func TestModelBelongsToTheSessionThatTheDecisionNames(t *testing.T) {
 	if named := c.head.Decision.Sessions.Get(0); predecessor.MaySignModel(named) || !successor.MaySignModel(named) {
 		t.Error("expected that only the successor may sign the model")
 	}
-	if !predecessor.MaySignModel(0) {
-		t.Error("a key that the decision removes may not sign its model")
+	if !successor.MaySignModel(0) {
+		t.Error("a directory without session 0 may not sign the model of a round that removes its key")
 	}
 	c.startProcess(nil).requirePermission(PermitNothing)
 }

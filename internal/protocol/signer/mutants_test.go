@@ -45,6 +45,6 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"standby never ends", "round.go", "s.head.GetDecidedRound() < s.rounds.open.Number", "false"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
-		m.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")
+		m.Check(t, "--- FAIL: .*", "-failfast", "-skip", "Mutants", ".")
 	}
 }
