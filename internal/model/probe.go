@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
-// These are multiples of a round's typical magnitude. journal/averaged-scores.md has the measurements behind them.
+// These are multiples of a round's typical magnitude. journal/averaged-scores.md and journal/allowances.md have the measurements behind them.
 const (
 	// maxSteadyCost bounds the cost that an update's effect disregards. Honest labs with another language have reached 2.3.
 	maxSteadyCost = 4
@@ -103,6 +103,8 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 		m := measurement{participant: int(participant), wasAbsent: previousNorm == 0 && !s.previous.IsEmpty()}
 		m.values[codec.Effect] = (before.current.multiply(update) + after.current.multiply(update)) / 2
 		m.values[codec.Agreement], m.values[codec.Response] = own.multiply(update), change.current.multiply(update)/norm
+		// Without a previous update, the whole cost may be steady.
+		m.steadyCost = max(-m.values[codec.Effect], 0)
 		if previousNorm > 0 {
 			m.steadyCost = max(-(before.previous.multiply(previous)+after.previous.multiply(previous))/2, 0) * norm / previousNorm
 			m.values[codec.Response] -= change.previous.multiply(previous) / previousNorm
@@ -115,7 +117,7 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 		for _, kind := range []codec.ScoreKind{codec.Agreement, codec.Response, codec.Effect} {
 			median, magnitude := s.findTypical(measurements, kind)
 			if kind == codec.Effect {
-				s.exemptOtherData(measurements, scores)
+				s.addAllowances(measurements, scores)
 			}
 			s.putScores(scores, measurements, kind, median, magnitude)
 		}
@@ -146,20 +148,16 @@ func (s *Scorer) findTypical(measurements []measurement, kind codec.ScoreKind) (
 	return 0, 0
 }
 
-// exemptOtherData raises the effects of the labs with the profile of other data, by the responses in scores. A new lab may be one.
-func (s *Scorer) exemptOtherData(measurements []measurement, scores []byte) {
+// addAllowances raises the effects of the labs with the profile of other data, by the responses in scores. A lab that has no profile
+// yet counts as steady, so its first effect is raised to at most 0.
+func (s *Scorer) addAllowances(measurements []measurement, scores []byte) {
 	median, magnitude := s.findTypical(measurements, codec.Effect)
-	// A response of minResponse ends the exemption. No lab can forge it, as it can its profile. It is far lower where responses are noise.
+	// A response of minResponse ends the allowance. No lab can forge it, as it can its profile. It is far lower where responses are noise.
 	medianResponse, responseMagnitude := s.findTypical(measurements, codec.Response)
 	minResponse := 2.7*clamp(medianResponse/max(responseMagnitude, math.SmallestNonzeroFloat64), 0, 1) - 3
-	totalWeight := weighted.Sum(s.current.roster)
 	for index, m := range measurements {
 		lab, hasProfile := s.anomalies.profiles[m.participant]
 		if !hasProfile {
-			lab = profile{steadiness: 1, foreignness: 0.5}
-		}
-		// A lab with over a third of the weight sets the typical values itself, so its profile cannot show other data. It exceeds the adversary's bound.
-		if 3*s.current.roster[m.participant] > totalWeight {
 			lab.steadiness = 1
 		}
 		allowance := max(lab.steadiness, lab.foreignness)*min(m.steadyCost, maxSteadyCost*magnitude) + lab.foreignness*foreignAllowance*magnitude

@@ -192,10 +192,7 @@ func TestScorerMeasuresEffectsThroughSketches(t *testing.T) {
 		t.Error("two rounds have the same sample")
 	}
 	scorer := NewScorer(current, previous, ComputeAnomalies(current.Sketches, n.signatures))
-	var sampled []float32
-	for _, span := range scorer.ListSpans() {
-		sampled = append(sampled, gradient[span.Start:span.End]...)
-	}
+	sampled := sampleValues(scorer, gradient)
 	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
 	for lab, expected := range map[int][2]float64{1: {1, 1}, 4: {0.5, 0.5}, 5: {1, -1}, 6: {-1, -1}} {
 		for kind := range expected {
@@ -225,30 +222,54 @@ func TestFirstEffectAfterAnAbsenceIsAveragedWithTheTypicalOne(t *testing.T) {
 	const parameterCount, returningLab = 6400, 4
 	random, n := rand.New(rand.NewPCG(3, 4)), newScoredNetwork(5, parameterCount, 1)
 	gradient := generateValues(random, parameterCount, 1e-3)
-	opposite := slices.Clone(gradient)
-	for index := range opposite {
-		opposite[index] *= -1
-	}
 	vectors := slices.Repeat([][]float32{gradient}, returningLab)
 	previous := n.runRound(vectors, func(int) []byte { return nil })
-	scorer := NewScorer(n.runRound(append(vectors, opposite), func(int) []byte { return nil }), previous, Anomalies{profiles: map[int]profile{returningLab: {}}})
-	var sampled []float32
-	for _, span := range scorer.ListSpans() {
-		sampled = append(sampled, gradient[span.Start:span.End]...)
-	}
+	scorer := NewScorer(n.runRound(append(vectors, negateValues(gradient)), func(int) []byte { return nil }), previous, Anomalies{profiles: map[int]profile{returningLab: {}}})
+	sampled := sampleValues(scorer, gradient)
 	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
 	if effect, expected := *Score(scores[codec.ScoreKindCount*returningLab+int(codec.Effect)]).toRatio(), 2*scoreMemory-1; math.Abs(effect-expected) > 0.1 {
 		t.Errorf("the effect of lab %d is %.2f, expected %.1f", returningLab, effect, expected)
 	}
 }
 
-func TestOnlyALabWithOverAThirdOfTheWeightNeedsNoProfileOfOtherData(t *testing.T) {
-	for weight, expected := range map[int]float64{2: -1, 3: 0} {
+func TestAllowanceDoesNotDependOnTheWeight(t *testing.T) {
+	for _, weight := range []int{1, 3} {
 		scorer := Scorer{current: ScoredRound{Sketches: Sketches{roster: Roster{weight, 1, 1, 1, 1}}}, anomalies: Anomalies{profiles: map[int]profile{0: {}, 1: {}}}}
 		measurements := []measurement{{values: ratios{-1}, steadyCost: 1}, {participant: 1, values: ratios{0.1}}}
-		scorer.exemptOtherData(measurements, make([]byte, 5*codec.ScoreKindCount))
-		if effect := measurements[0].values[codec.Effect]; effect != expected {
-			t.Errorf("with the weight %d the effect is %.2f, expected %.0f", weight, effect, expected)
+		scorer.addAllowances(measurements, make([]byte, 5*codec.ScoreKindCount))
+		if effect := measurements[0].values[codec.Effect]; effect != -1 {
+			t.Errorf("with the weight %d the effect is %.2f, expected -1", weight, effect)
 		}
 	}
+}
+
+// A useless first update must not have the median effect, because the first steps of an attack do lasting damage.
+func TestFirstEffectIsRaisedToAtMostZero(t *testing.T) {
+	const parameterCount, opposedLab, uselessLab = 6400, 5, 6
+	random, n := rand.New(rand.NewPCG(3, 4)), newScoredNetwork(7, parameterCount, 1)
+	gradient := generateValues(random, parameterCount, 1e-3)
+	vectors := append(slices.Repeat([][]float32{gradient}, opposedLab), negateValues(gradient), generateValues(random, parameterCount, 1e-3))
+	scorer := NewScorer(n.runRound(vectors, func(int) []byte { return nil }), ScoredRound{}, Anomalies{})
+	sampled := sampleValues(scorer, gradient)
+	scores := must(scorer.ComputeScores(0, Probe{sampled, sampled}))
+	for lab, expected := range map[int]float64{1: 1, opposedLab: 0, uselessLab: 0} {
+		if effect := *Score(scores[codec.ScoreKindCount*lab+int(codec.Effect)]).toRatio(); math.Abs(effect-expected) > 0.1 {
+			t.Errorf("the effect of lab %d is %.2f, expected %.0f", lab, effect, expected)
+		}
+	}
+}
+
+func negateValues(values []float32) (negated []float32) {
+	for _, value := range values {
+		negated = append(negated, -value)
+	}
+	return negated
+}
+
+// sampleValues returns those of values that a Probe of scorer has.
+func sampleValues(scorer *Scorer, values []float32) (sampled []float32) {
+	for _, span := range scorer.ListSpans() {
+		sampled = append(sampled, values[span.Start:span.End]...)
+	}
+	return sampled
 }
