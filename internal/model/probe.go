@@ -163,11 +163,6 @@ func (s *Scorer) addAllowances(measurements []measurement, scores []byte) {
 		allowance := max(lab.steadiness, lab.foreignness)*min(m.steadyCost, maxSteadyCost*magnitude) + lab.foreignness*foreignAllowance*magnitude
 		if response := Score(scores[codec.ScoreKindCount*m.participant+int(codec.Response)]).toRatio(); response != nil {
 			allowance *= clamp(1-*response/minResponse, 0, 1)
-			// A flip that opposes the scorer's update costs more than the gradient of one batch can show.
-			const flipCost = 8
-			if agreement := Score(scores[codec.ScoreKindCount*m.participant+int(codec.Agreement)]).toRatio(); agreement != nil {
-				measurements[index].values[codec.Effect] += flipCost * magnitude * clamp(*agreement, -1, 0) * clamp(*response/minResponse, 0, 1)
-			}
 		}
 		measurements[index].values[codec.Effect] += clamp(max(median, 0)-m.values[codec.Effect], 0, allowance)
 	}
