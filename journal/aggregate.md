@@ -128,5 +128,5 @@ and 2.59 s over nine runs that ranged from 1.8 to 3.1 s, although the pass for t
 
 ## Targets
 
-The targets for the worst case of the [honest matrix](../docs/training.md#honest-matrix) were 99.5% of the updates accepted, 97% for a single lab,
+The targets for the worst case of the [honest matrix](training-0.4.0.md#honest-matrix) were 99.5% of the updates accepted, 97% for a single lab,
 and a loss at most 1% above DiLoCo. All three are met over the three seeds together. Single runs of `lora` with 6 labs accept 238 and 239 of 240.

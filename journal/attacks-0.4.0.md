@@ -145,7 +145,7 @@ would have a signal.
 - `no_signal` and `opposed` switch themselves off when the labs show no signal or no common direction, as with the synthetic trainer or with very different
   data. With under 16 labs, `no_signal` starts after 36 updates. Detection rates were **not measured at 40M parameters**.
 - A lab whose update is over 32 times the typical size is refused. That happens to one that starts its learning-rate schedule when the others have ended theirs.
-- Labs with a fifth to a third of the weight whose data is unlike all others' can look like label flippers if they train the same blocks, and are then excluded for 4 to 49 rounds, longer each time. [Training](../docs/training.md#honest-matrix) has the cases.
+- Labs with a fifth to a third of the weight whose data is unlike all others' can look like label flippers if they train the same blocks, and are then excluded for 4 to 49 rounds, longer each time. [Training](training-0.4.0.md#honest-matrix) has the cases.
   A [vote](../docs/operating.md) can set `audit.conflict_check = false`, or `audit.behavior_checks = false`.
 
 `jinhollow explain` gives the measured value and the bound of every refusal.

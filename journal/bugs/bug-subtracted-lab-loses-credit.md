@@ -1,6 +1,6 @@
 # Attackers who subtract a lab with another language are paid, and that lab is refused
 
-Status: open
+Status: merged into [an open entry](bug-subtle-poison-paid.md) with the same cause
 
 The [exact audit](../reputation.md#the-audit) no longer refuses the subtracted lab, and [reuse](../reuse-and-inversion.md#reuse) finds strong subtractions. A weak one is paid. One of a lab with another language was not measured again; it is steady, so it probably is paid too. The case `subtraction` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
 

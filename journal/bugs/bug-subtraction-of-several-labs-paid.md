@@ -1,6 +1,6 @@
 # Attackers who subtract the mean of several labs' updates are paid
 
-Status: open
+Status: merged into [an open entry](bug-subtle-poison-paid.md) with the same cause
 
 [Reuse](../reuse-and-inversion.md#reuse) stops the credit of `oppose_mean` at a factor of 1. At 0.6 it pays under 10% with 10 labs, but 88% with 16 (one seed), and at 0.3 a subtraction of one lab is paid too.
 The case `subtraction of a mean` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.

@@ -29,7 +29,7 @@ import torch
 import jinhollow
 from jinhollow.encoding import read_tensors
 
-# Hivemind's compression class, or Jinhollow's genesis settings. docs/training.md has the loss of the latter.
+# Hivemind's compression class, or Jinhollow's genesis settings. journal/training-0.4.0.md has the loss of the latter.
 SYSTEMS = {
     "hivemind-16bit": "Float16Compression",
     "hivemind-8bit": "Uniform8BitQuantization",

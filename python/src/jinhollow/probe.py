@@ -1,4 +1,4 @@
-"""Measures the other labs' updates with this lab's gradients, which sets their reputation (docs/training.md).
+"""Measures the other labs' updates with this lab's gradients, which sets their reputation (docs/internals/scoring.md).
 
 The sample of a round is drawn after its updates are fixed. So each rank keeps its shards of a fragment's first gradient,
 as scaled float8 in host memory, until the first step on that fragment's next base. Only the sampled values reach rank 0.
