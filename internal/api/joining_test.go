@@ -91,6 +91,8 @@ func TestLabThatWasAddedAgainAfterAHandoverIsNotRefused(t *testing.T) {
 				w.WaitUntil("participant 9 is added", func() bool { return w.Labs[5].GetConfig().IsActive(9) })
 				var bootstrap *genesis.Config
 				switch name {
+				case "founders run":
+					time.Sleep(10 * time.Millisecond) // The announcement of the vote takes a few round trips of 2 ms.
 				case "founders are down during the vote":
 					forEachFounder(start)
 					time.Sleep(20 * time.Second)
