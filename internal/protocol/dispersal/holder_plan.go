@@ -67,13 +67,16 @@ func (h *holders) planActiveStripes() {
 // relieveCreator replaces creator for all but its stripes of lowest rank, if it has far more than maxCount.
 func (h *holders) relieveCreator(creator genesis.Creator, maxCount float64, planIndex int) {
 	kept := h.activeByCreator[creator] &^ h.replaced[creator]
-	if tolerance := max(loadTolerance, float64(h.timing.HolderTimeout())/float64(max(h.planDuration, 1))); float64(kept.Count()) <= (1+tolerance)*maxCount {
+	timeoutShare := float64(h.timing.HolderTimeout()) / float64(max(h.planDuration, 1))
+	if float64(kept.Count()) <= (1+max(loadTolerance, timeoutShare))*maxCount {
 		return
 	}
-	// By the second plan, half of the time has gone into all its stripes alike.
-	if planIndex > 0 {
-		maxCount /= 2 - maxCount/float64(kept.Count())
+	// Until the plan, a share of the time has gone into all its stripes alike: about two HolderTimeouts until the first, and half until the second.
+	elapsedShare := 0.5
+	if planIndex == 0 {
+		elapsedShare = min(2*timeoutShare, elapsedShare)
 	}
+	maxCount *= (1 - elapsedShare) / (1 - elapsedShare*maxCount/float64(kept.Count()))
 	h.replaced[creator] = h.Layout.GetStripes()
 	for _, stripe := range h.Layout.SortByRank(kept, creator)[:int(maxCount)] {
 		h.replaced[creator] &^= 1 << stripe

@@ -39,3 +39,21 @@ func TestSecondSpeedsMoveNoStripeOfAnotherHolder(t *testing.T) {
 		t.Error("no creator replaces the holder whose speed has fallen")
 	}
 }
+
+// The stripes that a slow holder drops have used its link until the plan.
+func TestSlowHolderKeepsOnlyTheStripesThatItCanStillFinish(t *testing.T) {
+	f := newFixture(t, true, 50)
+	slow := f.getPeerAt(0)
+	creator, _ := f.Config.CreatorIndex(slow)
+	for noted := minSpeed; noted <= fullSpeed/3*2; noted += 4 {
+		f.holders.speeds[creator][0] = noted
+		f.holders.planActiveStripes()
+		primary := f.Layout.GetPrimaryStripes(creator)
+		keptCount, primaryCount := float64((primary &^ f.holders.replaced[creator]).Count()), float64(primary.Count())
+		stripeSeconds := f.estimateTransferTime(1 / f.holders.measured.GetCapacity(creator)).Seconds()
+		wastedSeconds := 2 * f.timing.HolderTimeout().Seconds() * (1 - keptCount/primaryCount)
+		if seconds := wastedSeconds + keptCount*stripeSeconds; seconds > f.holders.planDuration.Seconds() {
+			t.Errorf("at speed %d the holder needs %.1f s for %v stripes, expected at most the plan's %v", noted, seconds, keptCount, f.holders.planDuration)
+		}
+	}
+}
