@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"flag"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -21,6 +22,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 var fragmentParameters = flag.Int("fragment-parameters", 1<<25, "the size of the fragment of BenchmarkFragmentRound; 1e9 needs 18 GB in TMPDIR")
@@ -96,25 +98,38 @@ func BenchmarkFragmentRound(b *testing.B) {
 		b.Logf("%s: %.2f", unit, values)
 		b.ReportMetric(slices.Sorted(slices.Values(values))[len(values)/2], unit)
 	}
-	reportRooflines(b, r.store.fragmentBuffer)
-	b.ReportMetric(float64(len(r.job.Indexes))/float64(len(r.parts)), "own-stripe-share")
+	ownShare := float64(len(r.job.Indexes)) / float64(len(r.parts))
+	pieceBytes := ownShare * float64(len(r.job.Table)) * float64(availability.GetCodecLayout(r.job.Config, 1).GetUpdateSize())
+	reportRooflines(b, r.store.fragmentBuffer, int(pieceBytes))
+	b.ReportMetric(ownShare, "own-stripe-share")
 	b.ReportMetric(float64(maxBytes)/float64(r.job.Config.Model.ParameterCount()), "memory-B/parameter")
 }
 
-// reportRooflines times SHA-256 of as many cached bytes as fragment has, and a read and a write of all its bytes, which it destroys.
-func reportRooflines(b *testing.B, fragment []byte) {
-	const chunkBytes = model.CheckpointChunkSize
-	chunkCount := len(fragment) / chunkBytes
-	for unit, run := range map[string]func(index int){
-		"hash-roofline-s": func(int) { sha256.Sum256(fragment[:chunkBytes]) },
-		"memory-roofline-s": func(index int) {
-			copy(fragment[index*chunkBytes:][:chunkBytes], fragment[index*chunkBytes:][64:chunkBytes])
-		},
-	} {
-		startTime := time.Now()
-		parallel.ForEach(chunkCount, run)
+// reportRooflines times the work that each phase cannot avoid, and destroys fragment:
+//
+//	hash    SHA-256 of as many cached bytes as fragment has
+//	memory  a read and a write of fragment
+//	pieces  one copy of pieceBytes into the cache, with their CRC-32 and decryption, but no arithmetic
+func reportRooflines(b *testing.B, fragment []byte, pieceBytes int) {
+	const chunkBytes = 64 << 10
+	reportRoofline := func(unit string, byteCount int, run func(chunk, buffer []byte)) {
+		workerCount, startTime := runtime.GOMAXPROCS(0), time.Now()
+		parallel.ForEach(workerCount, func(worker int) {
+			buffer := make([]byte, chunkBytes)
+			for index := worker; index < byteCount/chunkBytes; index += workerCount {
+				run(fragment[index*chunkBytes:][:chunkBytes], buffer)
+			}
+		})
 		b.ReportMetric(time.Since(startTime).Seconds(), unit)
 	}
+	cipher := update.NewCipher(update.Origin{}, update.SealKey{})
+	reportRoofline("hash-roofline-s", len(fragment), func(_, buffer []byte) { sha256.Sum256(buffer) })
+	reportRoofline("memory-roofline-s", len(fragment), func(chunk, _ []byte) { copy(chunk, chunk[64:]) })
+	reportRoofline("pieces-roofline-s", pieceBytes, func(chunk, buffer []byte) {
+		copy(buffer, chunk)
+		crc32.ChecksumIEEE(buffer)
+		cipher.XORKeyStream(buffer, buffer, 0, 0)
+	})
 }
 
 func getCPUSeconds() float64 {
