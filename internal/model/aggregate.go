@@ -20,11 +20,12 @@ const (
 	// MaxUpdateCount is the largest number of updates. Their sums of coefficient * level fit an int32.
 	MaxUpdateCount = genesis.MaxMembers
 
-	// A tile is the same range of groups from every piece. tileBytes bounds its
-	// memory and maxTileGroups keeps several tiles in a stripe of few updates;
-	// it is odd so that the pieces do not map to the same cache sets.
+	// A tile is the same range of groups from every piece, and tileBytes bounds its memory. Each read has a fixed cost, so
+	// a tile grows from minTileGroups to maxTileGroups as long as its stripe keeps minTileCount tiles for the cores.
 	tileBytes     = 8 << 20
-	maxTileGroups = 127
+	minTileGroups = 127
+	maxTileGroups = 511
+	minTileCount  = 32
 
 	// Any block may have 4 times the typical norm: Adam moves a rarely used embedding row or expert much
 	// further than a dense block (journal/aggregate.md).
@@ -148,7 +149,9 @@ func (j *stripeJob) aggregateBlocks(standings certificate.Standings) ([]uint64, 
 	j.prepareSample()
 	j.signatureSize, j.signaturePositions = j.countSignatureBytes(j.stripe), j.listSignaturePositions(j.stripe)
 	blockCount := j.Layout.GetBlockCount(j.stripe)
-	tileBlocks := codec.GroupBlocks * min(tileBytes/j.Layout.GroupBytes()/len(j.pieces), maxTileGroups)
+	// tileGroups is odd so that the pieces do not map to the same cache sets.
+	tileGroups := min(max(j.Layout.GetGroupCount(j.stripe)/minTileCount, minTileGroups), maxTileGroups) | 1
+	tileBlocks := codec.GroupBlocks * min(tileBytes/j.Layout.GroupBytes()/len(j.pieces), tileGroups)
 	var (
 		mutex      sync.Mutex
 		firstError error
