@@ -27,13 +27,19 @@ TEXT ·computeKeysAVX2(SB), NOSPLIT, $0-64
 loop:
 	// The hardware prefetcher does not follow a stride of several pages.
 	PREFETCHT0 (SI)(R9*4)
-	PREFETCHT0 64(SI)(R9*4)
-	PREFETCHT0 128(SI)(R9*4)
+	PREFETCHT0 71(SI)(R9*4)
+
+	// All blocks of width 1 have the square sum 64, so they need no gather.
+	VPBROADCASTD 32(BX), Y4
+	CMPQ       R10, $1
+	JEQ        storeInverses
+	PREFETCHT0 135(SI)(R9*4)
 	PREFETCHT0 199(SI)(R9*4)
 	LEVEL_SQUARE_SUMS(SI, R10)
 	VPCMPEQD   Y3, Y3, Y3
-	VPXOR      Y4, Y4, Y4
 	VPGATHERDD Y3, (BX)(Y0*4), Y4
+
+storeInverses:
 	VPSRLD     $16, Y4, Y3
 	STORE_WORDS(X3, Y3, (R8))
 	DECODE_SCALES(SI)

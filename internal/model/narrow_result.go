@@ -36,9 +36,9 @@ func encodeNarrowBlock(block *[narrowBlockSize]byte, sums *[codec.BlockSize]int3
 
 	exponent += shift - 16
 	scale := min((squareSum<<16/productSum)<<max(exponent, 0)/(uint64(divisor)<<max(-exponent, 0)), codec.DecodeScale(math.MaxUint8))
-	if block[0] = findScaleCode(scale); block[0] > 1 && 2*scale < codec.DecodeScale(block[0])+codec.DecodeScale(block[0]-1) {
-		block[0]--
-	}
+	// The lower code is nearer for half of the blocks, so the sign of the difference replaces a branch.
+	code := findScaleCode(scale)
+	block[0] = max(code-uint8((2*scale-codec.DecodeScale(code)-codec.DecodeScale(code-1))>>63), 1)
 }
 
 // quantizeNarrowPortable sets the zeroed codes. It returns the sum of the squared magnitudes, and that of their products with the levels.
