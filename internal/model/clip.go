@@ -71,6 +71,8 @@ type groupKernel struct {
 	masses       [][codec.GroupBlocks]uint32 // sums of the coefficients since reset, without the shares
 	// earlierMasses is the working memory of sumSampledGroup.
 	earlierMasses [][codec.GroupBlocks]uint32
+	// interleavedPlanes is the working memory of accumulateLevelsVNNI.
+	interleavedPlanes []byte
 
 	boundKeys keyRow
 	// sums holds the sum over all updates of coefficient * level.
