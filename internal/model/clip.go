@@ -71,7 +71,7 @@ type groupKernel struct {
 	masses       [][codec.GroupBlocks]uint32 // sums of the coefficients since reset, without the shares
 	// earlierMasses is the working memory of sumSampledGroup.
 	earlierMasses [][codec.GroupBlocks]uint32
-	// interleavedPlanes is the working memory of accumulateLevelsVNNI.
+	// interleavedPlanes is the working memory of accumulateBits.
 	interleavedPlanes []byte
 
 	boundKeys keyRow

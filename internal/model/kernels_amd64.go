@@ -23,10 +23,23 @@ func (k *groupKernel) sumGroup(data []byte, stride int) {
 	selectReferencesAVX2(&k.keys[0], &k.weights[0], (count+3)/4, k.referenceRank, &referenceKeys)
 	k.setBounds(referenceKeys, maxKeys)
 	computeCoefficientsAVX2(groups, stride, count, &k.boundKeys, &k.inverses[0], &k.coefficients[0], &totalCoefficients, &k.masses[0], &k.shares[0])
-	if hasVNNI {
-		k.accumulateLevelsVNNI(data, stride, &totalCoefficients)
-	} else {
-		k.accumulateLevelsAVX2(data, stride, &totalCoefficients)
+	if k.width == 1 && count <= maxBitSumUpdates {
+		k.accumulateBits(data, stride, &totalCoefficients)
+		return
+	}
+	for firstLane := 0; firstLane < codec.GroupBlocks; firstLane += 4 {
+		for firstBit := range 4 {
+			var codeSums [2][4][8]uint32
+			accumulateCodesAVX2(&data[codec.GroupBlocks+8*firstLane], stride, count, &k.coefficients[0][firstLane], firstBit, &codeSums, k.width)
+			for block := range 4 {
+				sums, offset := &k.sums[firstLane+block], uint32(k.width.GetMaxLevel())*totalCoefficients[firstLane+block]
+				for nibble := range 4 {
+					words, index := (*[4]uint32)(codeSums[block%2][nibble][block/2*4:]), (4*nibble+firstBit)&15
+					sums[index], sums[index+16] = int32(2*words[0]-offset), int32(2*words[1]-offset)
+					sums[index+32], sums[index+48] = int32(2*words[2]-offset), int32(2*words[3]-offset)
+				}
+			}
+		}
 	}
 }
 
