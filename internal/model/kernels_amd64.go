@@ -8,6 +8,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
+// keyBitCounts holds the significant bits of a key by width. At width 1 a norm is the scale times a power of two.
+var keyBitCounts = [codec.MaxWidth + 1]int{1: 9, 2: 13, 3: 13}
+
 func (k *groupKernel) sumGroup(data []byte, stride int) {
 	if !cpu.X86.HasAVX2 {
 		k.sumGroupPortable(data, stride)
@@ -20,7 +23,7 @@ func (k *groupKernel) sumGroup(data []byte, stride int) {
 	var totalCoefficients [codec.GroupBlocks]uint32
 	var referenceKeys, maxKeys keyRow
 	computeKeysAVX2(groups, stride, count, k.width, &rootTable, &k.keys[0], &k.inverses[0], &maxKeys)
-	selectReferencesAVX2(&k.keys[0], &k.weights[0], (count+3)/4, k.referenceRank, &referenceKeys)
+	selectReferencesAVX2(&k.keys[0], &k.weights[0], (count+3)/4, k.referenceRank, &referenceKeys, keyBitCounts[k.width])
 	k.setBounds(referenceKeys, maxKeys)
 	computeCoefficientsAVX2(groups, stride, count, &k.boundKeys, &k.inverses[0], &k.coefficients[0], &totalCoefficients, &k.masses[0], &k.shares[0])
 	if k.width == 1 && count <= maxBitSumUpdates {
@@ -89,10 +92,10 @@ func quantizeSumsAVX2(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, li
 func computeKeysAVX2(groups *byte, stride, count int, width codec.Width, table *[512]uint32, keys *keyRow, inverses *[codec.GroupBlocks]uint16,
 	maxKeys *keyRow)
 
-// selectReferencesAVX2 overwrites keys.
+// selectReferencesAVX2 overwrites keys, which are 0 below the top bitCount of their 13 bits.
 //
 //go:noescape
-func selectReferencesAVX2(keys *keyRow, weights *uint16, quadCount, rank int, references *keyRow)
+func selectReferencesAVX2(keys *keyRow, weights *uint16, quadCount, rank int, references *keyRow, bitCount int)
 
 //go:noescape
 func computeCoefficientsAVX2(groups *byte, stride, count int, bounds *keyRow, inverses, coefficients *[codec.GroupBlocks]uint16,

@@ -69,8 +69,8 @@ storeInverses:
 // The key is built from its top bit down, for all 8 columns at once: a bit
 // stays set if the keys below the candidate weigh at most rank.
 //
-// func selectReferencesAVX2(keys *keyRow, weights *uint16, quadCount, rank int, references *keyRow)
-TEXT ·selectReferencesAVX2(SB), NOSPLIT, $0-40
+// func selectReferencesAVX2(keys *keyRow, weights *uint16, quadCount, rank int, references *keyRow, bitCount int)
+TEXT ·selectReferencesAVX2(SB), NOSPLIT, $0-48
 	MOVQ keys+0(FP), SI
 	MOVQ quadCount+16(FP), CX
 	ADDQ CX, CX
@@ -91,6 +91,7 @@ interleaveRows:
 	VPBROADCASTD X8, Y8
 	BROADCAST(1<<28|1<<12, X9, Y9)
 	VPXOR        Y0, Y0, Y0
+	MOVQ         bitCount+40(FP), DX
 
 nextBit:
 	VPOR  Y0, Y9, Y1
@@ -118,7 +119,7 @@ nextQuad:
 	VPCMPGTD  Y8, Y2, Y2
 	VPBLENDVB Y2, Y0, Y1, Y0
 	VPSRLW    $1, Y9, Y9
-	VPTEST    Y9, Y9
+	DECQ      DX
 	JNZ       nextBit
 
 	MOVQ   references+32(FP), DI
