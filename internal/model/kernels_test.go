@@ -36,6 +36,26 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 	}
 }
 
+// Equal groups whose bits are all set have the largest coefficients and sums. The counts surround the limit of the 1-bit kernel.
+func TestSumGroupOfLargestBitsMatchesPortable(t *testing.T) {
+	const width codec.Width = 1
+	var actual, expected groupKernel
+	for _, updateCount := range []int{1023, 1024, 1025, 2048, MaxUpdateCount} {
+		for code := range uint8(8) {
+			group := append(slices.Repeat([]byte{128 + code}, codec.GroupBlocks), slices.Repeat([]byte{0xff}, width.GroupBytes()-codec.GroupBlocks)...)
+			data, weights := slices.Repeat(group, updateCount), slices.Repeat([]int{1}, updateCount)
+			input := newKernelInput(width, weights, weights, updateCount/2, 0)
+			actual.reset(&input)
+			actual.sumGroup(data, len(group))
+			expected.reset(&input)
+			expected.sumGroupPortable(data, len(group))
+			if actual.sums != expected.sums {
+				t.Errorf("%d updates with the scale code %d: the sums are %v, expected %v", updateCount, 128+code, actual.sums[0], expected.sums[0])
+			}
+		}
+	}
+}
+
 func TestStepBlockMatchesPortable(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
