@@ -15,7 +15,8 @@ type checkpointStart struct {
 	at time.Duration
 }
 
-// announceLongDownload lets the round close without this lab while the rest of its checkpoint takes over a period.
+// announceLongDownload lets the round close without this lab while the rest of its checkpoint takes over CallTimeout. Opening the
+// round withdraws that absence.
 func (r *Replica) announceLongDownload() {
 	progress, start := r.aggregation.GetCheckpointProgress(), &r.checkpointStart
 	if progress.TotalBytes != start.TotalBytes || progress.Round != start.Round {
@@ -23,7 +24,7 @@ func (r *Replica) announceLongDownload() {
 	}
 	if elapsed := r.now - start.at; r.round == nil && elapsed >= r.timing.CallTimeout {
 		rate := max(float64(progress.ReceivedBytes-start.ReceivedBytes)/elapsed.Seconds(), minAssumedBytesPerSecond)
-		if float64(progress.TotalBytes-progress.ReceivedBytes) > rate*r.head.PeriodState.Period(r.head.Config).Seconds() {
+		if float64(progress.TotalBytes-progress.ReceivedBytes) > rate*r.timing.CallTimeout.Seconds() {
 			r.signer.AnnounceAbsence(r.now)
 		}
 	}

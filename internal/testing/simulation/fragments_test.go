@@ -74,7 +74,7 @@ func TestJoinerResumesItsDownloadAndIsNotAwaited(t *testing.T) {
 	if err != nil || len(report.Violations) > 0 {
 		t.Fatalf("got the error %v and the report %+v, expected no violation", err, report)
 	}
-	for _, round := range report.Rounds[1:5] {
+	for _, round := range report.Rounds[1:] {
 		// The registration after the power loss withdraws the absence of round 3.
 		if isAwaited := round.DeadlineWaitSeconds > 0.5; isAwaited != (round.Round == 3) {
 			t.Errorf("round %d waits %.1f s for its deadline, expected that only round 3 waits", round.Round, round.DeadlineWaitSeconds)
