@@ -50,14 +50,27 @@ and one lab that trains with PyTorch on its CPU. The others publish noise. Other
 |---|---|---|---|
 | 1 | The PyTorch lab starts late in the round, and keeps its steps for the next one. The round waits for its deadline, which the simulated one does not | 34.9 | 4.9 |
 | 2, 5, 6, 9, 11 | Nothing | 2.7 to 3.0 | 2.6 to 2.8 |
-| 3; 4 | A lab joins, and is the last to hold both models. The others take 3.9 and 3.8 s. Its updates count from round 5 | 80.8; 21.8 | 82.2; 24.4 |
+| 3; 4 | A lab joins, and is the last to hold both models. The others [wait for the deadline](joining-large-models.md#the-first-and-the-last-round), and take 3.9 and 3.8 s. Its updates count from round 5 | 80.8; 21.8 | 82.2; 24.4 |
 | 7; 8 | A full node loses power while it writes its fragment: its file system is shut down with 400 MB unsynced. Its update of round 8 counts | 3.2; 2.7 | 2.7; 2.7, without the fault |
 | 10 | Two of seven full nodes freeze during the uploads | 4.9 | 9.1 |
-| 12 | Two rounds later, holders fetch 0.06 GB more after the cut, and attest 2 s late. The cause is not traced | **4.0** | 2.8 |
+| 12 | Two holders lose much of their CPU time at the cut, as described below | **4.0** | 2.8, without that |
 
 In round 6 the full nodes had closed at 0.15 s, audited at 0.95, cut at 1.15, held all results at 1.90 and the model at 2.35; the last of them was 0.02 to 0.2 s behind at each step. They waited for 3% of the transfer, with 1.7 cores
 and 59% of the downlink in use, and for 72% of the 0.2 s before the cut. The outer step took 0.46 s on 3.9 cores. The limit is about 1.7 s: 0.2 GB at 1 Gbit/s take 1.6 s, of which 0.3 s precede the last publish, and six one-way delays add 0.4 s.
 The PyTorch loop was blocked for 2.0 to 2.6 s of each 60 s, mostly to load the fragment.
+
+**Round 12 had two slow hosts.** In the 2 s after the cut, node 2 lost 58% of its 8 cores to other tenants and node 1 lost 41%, against 9 to 23% on the other five. Nine tenths of node 2's remaining CPU time were in the kernel.
+They attested 2.52 and 0.85 s after their cuts, and the others after 0.12 to 0.23 s. Substitutes then fetched node 2's stripes, which were the further 0.06 GB, and so most nodes stepped before it had attested.
+Node 5 was about 1 s late in rounds 5 and 7, which took 3.0 and 2.8 s. Why the kernel was so busy is unknown, because only node 0 has a profile.
+
+| Round | Cut, s | Last attestation of the median node, s | Model on full nodes, s | Received, median and most, MB |
+|---|---|---|---|---|
+| Real round 12 | 1.01 | 3.21 | 3.87 | 265; 336 |
+| Simulated without a fault | 1.12 | 1.18 | 2.19 | 193; 193 |
+| Simulated with `{kind = "pause", nodes = "1-2", trigger = "publish", offset = "1100ms", duration = "2500ms"}` | 1.12 | 3.13 | 3.81 | 277; 323 |
+
+The simulated rows have no joiner, and a period of 20 s. **Wrong guess:** that the freeze of round 10 was the cause. With real nodes at `--scale 64`, the second round after each of two such freezes took 3.5 and 3.6 s,
+and the rounds before any took 3.9 and 4.0 s. The frozen nodes only publish earlier afterwards, by 20 s in the real round 12, because their uploads of round 10 were long.
 
 ## Further questions for separate machines
 
