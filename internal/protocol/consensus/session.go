@@ -80,7 +80,8 @@ func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.R
 	slots, isDue := o.registered, isDeadlineOrCut
 	if !isDeadlineOrCut {
 		slots = slots.Without(o.followedView.AtLeast(lattice.Accept))
-		for slot := range o.schedule.returned.All() {
+		// A registration that the view already has can be replaced here only if it is an absence.
+		for slot := range o.schedule.returned.Intersect(o.schedule.absent).All() {
 			slots.Add(o.graph.Space.GetSessionSlot(genesis.Participant(slot)))
 		}
 	}
