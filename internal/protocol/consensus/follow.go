@@ -184,5 +184,12 @@ func (f *follower) needsCostlierEvents(maxCost int) bool {
 	}
 	// Every node must fetch what this one follows, so the limit grows more slowly than the rate of fetching.
 	stalledFor, honestCost := f.schedule.getStallDuration(), max(f.getFollowCost(), f.getHonestCost())
+	if !f.schedule.hasCut {
+		// Until the cut only verdicts are needed. The wait for the closing and for the first audits does not show that some are missing.
+		start, isSet := f.schedule.firstVerdictAt.Get()
+		if stalledFor = min(stalledFor, f.now-start); !isSet {
+			return false
+		}
+	}
 	return stalledFor >= f.timing.StallStep && 2*maxCost <= honestCost<<min(stalledFor/f.timing.FollowStallStep(), 20)
 }

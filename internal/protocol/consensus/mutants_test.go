@@ -9,8 +9,11 @@ import (
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"refusals as unavailable resolve an update", "resolution.go", "t.auditRefusalCounts[index].AtLeast", "t.refusalCounts[index].AtLeast"},
-		{"progress does not shorten a stall", "schedule.go", "s.progressAt += min(s.getStallDuration(), s.timing.ProgressCredit())", ""},
+		{"progress does not shorten a stall", "schedule.go", "s.progressAt += min(s.getStallDuration(), credit)", "_ = credit"},
 		{"overload counts as a stall", "schedule.go", "s.timing.StallLag+s.Load.GetLag(s.now)", "s.timing.StallLag"},
+		{"a slow vote counts as a stall", "schedule.go", "event.GetLayerCount() <= 2", "false"},
+		{"a slow transfer counts as a stall", "schedule.go", " || s.now < extendedGraceEnd-s.timing.MinGraceStep()", ""},
+		{"a stall before the first verdicts raises the cost limit", "follow.go", "\tif !f.schedule.hasCut {", "\tif false {"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},
 		{"events are not paced", "emit.go", "if 3*budget <= 2*fullBudget {", "if false {"},
 		{"no delay queue", "delay_queue.go", " && !q.isRestoring {", " && false {"},

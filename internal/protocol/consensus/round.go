@@ -351,7 +351,7 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 	}
 	r.delayQueue.delayEvent(event, parents)
 	if event.FirstBranch {
-		r.schedule.recordProgress(event)
+		r.schedule.recordProgress(event, r.grace.minEnd)
 		r.grace.countGraceSteps(event, body)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // Phase is how far a Round has come. A Round may skip phases.
@@ -69,6 +70,9 @@ type schedule struct {
 	abandoned lattice.Bits
 	// verdictsAt holds the time at which each creator's newest verdicts were admitted.
 	verdictsAt []time.Duration
+	// verdictCreatorCount is the number of creators with a verdict or a cut, and firstVerdictAt is when it exceeded f.
+	verdictCreatorCount int
+	firstVerdictAt      machine.Deadline
 }
 
 func newSchedule(state *roundState) *schedule {
@@ -186,17 +190,29 @@ func (s *schedule) markCut() {
 	s.appendRecord([]byte{recordCut})
 }
 
-// recordProgress takes a first-branch event. Until the own cut, a round in which deadline events, verdicts and cuts keep
-// arriving is slow and not stalled. f creators together can claim only a third of the credit of each step (journal/resource-layer.md).
-func (s *schedule) recordProgress(event *dag.Event) {
-	isDeadline := event.GetDeadlineEvent() == event
-	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
-	hasVerdicts := event.GetVerdictEventCount() > event.SelfParent.GetVerdictEventCount()
+// recordProgress takes a first-branch event, and the end of the grace period that overload has extended, or 0. A round in which deadline
+// events, verdicts and cuts keep arriving is slow and not stalled. f creators together can claim only a third of the credit of each step (journal/resource-layer.md).
+func (s *schedule) recordProgress(event *dag.Event, extendedGraceEnd time.Duration) {
+	previous, lag := event.SelfParent, s.Load.GetLag(s.now)
+	isDeadline, hasVerdicts := event.GetDeadlineEvent() == event, event.GetVerdictEventCount() > previous.GetVerdictEventCount()
 	if hasVerdicts {
 		s.verdictsAt[event.Creator] = s.now
 	}
-	if !s.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && !s.closedAt.IsDue(s.now-s.timing.Grace()/2)) {
-		s.progressAt += min(s.getStallDuration(), s.timing.ProgressCredit())
+	if (hasVerdicts || event.IsWitness()) && previous.GetVerdictEventCount()+previous.GetLayerCount() == 0 {
+		if s.verdictCreatorCount++; s.verdictCreatorCount > s.config.FaultBound() {
+			s.firstVerdictAt.Arm(s.now)
+		}
+	}
+	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half, or until the last step of an extended one.
+	areVerdictsCounted := !s.closedAt.IsDue(s.now-s.timing.Grace()/2) || s.now < extendedGraceEnd-s.timing.MinGraceStep()
+	isProgress, credit := !s.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && areVerdictsCounted), s.timing.ProgressCredit()
+	if timing.IsOverloaded(lag) {
+		// Overload slows every step, also those of an uncontested vote. Later waves do not count, because they may fail for lack of a fetch.
+		isProgress = isProgress || event.IsWitness() && event.GetLayerCount() <= 2 || event.HasSignedDecision() && !previous.HasSignedDecision()
+		credit = credit * (s.timing.StallLag + lag) / s.timing.StallLag
+	}
+	if isProgress {
+		s.progressAt += min(s.getStallDuration(), credit)
 	}
 	if isDeadline {
 		s.countDeadlineEvent(event)
