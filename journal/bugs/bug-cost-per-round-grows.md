@@ -27,7 +27,7 @@ index and the archive's segment indexes, by about 50 bytes per round together. N
 
 **Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s.
 `TestMemoryDoesNotGrowWithDrawnHolders` is expected to fail, and runs on request with `-timeout 90m`. It allows 0.5 kB per round from rounds 1,233-1,432 to 1,833-2,032, where the
-[measured RSS](../measurements-0.3.0.md#long-runs-and-joining) rose from 44.0-44.5 to 44.9-45.8 MB. It has not been run, because it takes about 40 minutes.
+[measured RSS](../measurements-0.3.0.md#long-runs-and-joining) rose from 44.0-44.5 to 44.9-45.8 MB. It takes about 40 minutes, and its scenario still exceeds that limit (below).
 
 ## Exact heap profiles
 
@@ -39,4 +39,23 @@ Real nodes ran in virtual time, with the exact audit, a change of the config eve
 | 16 full nodes, with settings for a drawn ring | 50 to 150 | 2,700 | Replay index 100, configs about 100 | Grown byte buffers 1,150, views of the last 16 rounds 1,150, 256 timelines 540 |
 
 So no leak shows. What stays is 8 bytes per accepted update at a full node, the archive's index and the configs: about 0.4 kB per round for the 28 labs of the scenario, by arithmetic. RSS is a multiple of that, by `GOGC`.
-These runs had no restarts, and do not explain the rest of the 2 kB. The bug stays open until the long test has run.
+These runs had no restarts, and do not explain the rest of the 2 kB.
+
+## The whole scenario with heap profiles
+
+`jinhollow localnet` ran all 2,032 rounds once, on three cores that other tests shared. Two full nodes that never restart wrote a heap profile every two minutes, with a sample per 2 KiB.
+The slopes are the medians over all pairs of profiles from round 300 on.
+
+| Subject | Bytes per round |
+|---|---|
+| Live heap: the replay index, 8 bytes per accepted update | 166 and 168 |
+| Live heap: the configs of 20 roster changes; the archive's index | About 40; 12 and 16 |
+| Live heap: grown byte buffers, the API's history of 1,024 rounds, and the ring of 1,024 pending handshakes | Up to 117, 25 and 41 |
+| Live heap in all, which varies between 3.4 and 8.7 MB with the phase of the round | 35 and -93: no trend shows |
+| RSS, by the test's formula: the median of all nodes | **3,700**, where 500 are allowed |
+| RSS over the same rounds: two unprofiled full nodes that never restart; a light node | 3,400 and 2,200; -150 |
+| RSS over the same rounds: the nodes that restart | From -22,600 to 12,600 |
+
+**No leak shows, and the test still fails.** The permanent 0.23 kB alone take about 0.8 kB of RSS, because `GOGC` is 250 with a small model. Only a replay index outside the heap, or one that forgets, could meet the limit.
+The rest of the RSS is not in the live heap, and is not explained. It does not come from the start: 20 rounds after one, the median RSS is 51.2 to 51.4 MB in each 400 rounds from round 800 on.
+The CPU time did not grow: rounds 51-100 and 401-450 took 4.56 and 4.40 s.
