@@ -26,8 +26,8 @@ func (r *runner) followRecipe(ctx context.Context, status api.Status) error {
 		return fmt.Errorf("%w: %w", errUnusableRecipe, err)
 	}
 	r.Logger.Info("the recipe has changed", "first_round", status.RecipeRound, "hash", status.RecipeHash)
-	uploadDuration := r.uploadDuration
+	networkID, uploadDuration := r.networkID, r.uploadDuration
 	*r = *newRunner(r.client, options)
-	r.votedRecipeRound, r.uploadDuration = status.RecipeRound, uploadDuration
+	r.votedRecipeRound, r.networkID, r.uploadDuration = status.RecipeRound, networkID, uploadDuration
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -218,11 +219,13 @@ func (r *runner) trainRound(ctx context.Context, round uint64, hashes genesis.Fr
 	}
 	startTime := time.Now()
 	uploadContext, cancel := context.WithCancelCause(ctx)
+	var monitor sync.WaitGroup
 	if r.lab != nil {
-		go r.cancelLateUpload(uploadContext, round, cancel)
+		monitor.Go(func() { r.cancelLateUpload(uploadContext, round, cancel) })
 	}
 	_, err = r.publishUpdate(uploadContext, round, update)
 	cancel(nil)
+	monitor.Wait() // It reads r, which followRecipe overwrites.
 	cancellation, isCancelled := errors.AsType[lateUploadError](err)
 	if err == nil {
 		r.uploadDuration = time.Since(startTime)
@@ -281,11 +284,14 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64, hashes genesis
 		if err != nil {
 			return nil, err
 		}
-		update.task.PublishTime = new(atomic.Pointer[time.Time])
-		update.task.PublishTime.Store(&publishTime)
+		sharedTime := new(atomic.Pointer[time.Time])
+		sharedTime.Store(&publishTime)
+		update.task.PublishTime = sharedTime
 		pollContext, cancel := context.WithCancel(ctx)
+		var poller sync.WaitGroup
+		defer poller.Wait() // It reads r, which followRecipe overwrites.
 		defer cancel()
-		go r.pollPublishTime(pollContext, round, update.task.PublishTime, r.uploadDuration)
+		poller.Go(func() { r.pollPublishTime(pollContext, round, sharedTime, r.uploadDuration) })
 	}
 	if r.produce != nil {
 		update.values, err = r.produce(ctx, update.task)
