@@ -82,8 +82,11 @@ func (a *advisor) computeLead(measurements Measurements) time.Duration {
 		uploadLead = a.getUploadLead(a.getUploadTime(a.getSlowestUplinkMbit()))
 	}
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
-	// If the holders' uplinks are the limit, substitutes can make it take three quarters longer, and it must still end within the grace period.
-	measuredLead := max(transferTime*5/4-a.timing.Grace()*3/4, measurements.TransferTime*7/4-a.timing.Grace())
+	measuredLead := transferTime*5/4 - a.timing.Grace()*3/4
+	// If the holders' uplinks are the limit, substitutes can make it take 7/4 as long, and the grace period must not end first. The reserve
+	// covers a measurement that is too low.
+	reserve := min(measurements.TransferTime, a.timing.Grace()) / 2
+	measuredLead = max(measuredLead, measurements.TransferTime*7/4+reserve-a.timing.Grace())
 	return max(uploadLead, a.timing.PublishMargin()+max(measuredLead, a.transferLead))
 }
 

@@ -111,7 +111,7 @@ func TestLightNodeFollowsTheMedianTransferTimeOfItsNeighbors(t *testing.T) {
 	}{
 		{[]uint64{1<<64 - 1}, 2 * time.Second},
 		{[]uint64{1<<64 - 1, 1, 1, 1}, 2 * time.Second},
-		{[]uint64{1, 47_000, 47_000, 1<<64 - 1}, 39250 * millisecond},
+		{[]uint64{1, 32_000, 32_000, 1<<64 - 1}, 29 * time.Second},
 	} {
 		f := newMeasuredFixture(t, false, 1000)
 		for index, milliseconds := range test.milliseconds {
@@ -218,8 +218,8 @@ func TestFirstTransferIsTimedByTheOwnDownload(t *testing.T) {
 	}
 	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.closeRound(labs...)
-	if f.advance(time.Second); f.GetPublishLead() < 45*time.Second || f.GetPublishLead() > 50*time.Second {
-		t.Errorf("the lead is %v, expected 45 to 50 s", f.GetPublishLead())
+	if f.advance(time.Second); (f.machine.measurements.TransferTime - 51*time.Second).Abs() > 2*time.Second {
+		t.Errorf("TransferTime is %v, expected 49 to 53 s", f.machine.measurements.TransferTime)
 	}
 }
 

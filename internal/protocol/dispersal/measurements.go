@@ -177,7 +177,7 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 		if sample = meter.busyTime + meter.idle.getActiveTime(closedAt, meter.endorsedAt); isLimitedByLabs {
 			sample = sample * time.Duration(timelyCount) / time.Duration(meter.endorsedCount)
 		}
-	} else if a.machine.ownTransferTime == 0 {
+	} else {
 		sample = a.estimateOwnDownloadTime()
 	}
 	// The value decays from the node's own, so that no neighbour's report is passed on.
@@ -197,7 +197,7 @@ func (a *advisor) areAllStarved(updates lattice.Bits) bool {
 }
 
 // estimateOwnDownloadTime extrapolates from the time between header and last chunk of the fastest two thirds of the updates.
-// It gives a first value after a round whose transfer ended before the closing, as the cautious first advice makes it do.
+// It gives the value of a round whose transfer ended before the closing, as a long lead makes it do.
 func (a *advisor) estimateOwnDownloadTime() time.Duration {
 	times := []time.Duration{0}
 	for index := range a.entries {
