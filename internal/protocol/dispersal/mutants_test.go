@@ -15,7 +15,7 @@ var mutants = [][4]string{
 	{"unbounded reach", "holders.go", "min(lateness/h.holderTimeout, maxDoublingCount)", "maxDoublingCount"},
 	{"reach never grows", "holders.go", "min(lateness/h.holderTimeout, maxDoublingCount)", "0"},
 	{"failed holders are not reported", "source.go", "	d.reportFailedHolders()\n", ""},
-	{"one report makes a receiver distrusted", "receivers.go", "r.reportCounts[p.id] > min(", "r.reportCounts[p.id] > 0*min("},
+	{"one report makes a receiver distrusted", "receivers.go", "> r.getReportThreshold()", "> 0*r.getReportThreshold()"},
 	{"further copies go to all holders at once", "upload.go", "u.publisher.reserveChunk(now, p, chunk)", ""},
 	{"idle neighbours do not regain their offers", "publication.go", "; pub.isIdle(now, p) {", "; false {"},
 	{"silent holders keep their requests", "source.go", "p.lastMessageAt < silentSince", "false"},

@@ -25,7 +25,7 @@ const (
 	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a primary one needs sourceCount
 	// of its holders as neighbours to arrive as fast as those do. A substitute adds at most maxAddedSources for that.
 	sourceCount, maxAddedSources = 9, 20
-	// maxTemporaryNeighbors bounds the neighbours beyond the base ones.
+	// maxTemporaryNeighbors bounds the neighbours beyond the base ones. A disputed upload in a small network may have twice as many.
 	maxTemporaryNeighbors = 4
 )
 
@@ -161,11 +161,16 @@ func (s *neighborSet) isIsolated() bool { return 3*s.countConnected(s.base) <= l
 func (r *Round) rotateNeighbors(now time.Duration) {
 	m, own := r.machine, r.publisher.publication
 	isIsolated, addedCount := m.isIsolated(), 0
+	limit := maxTemporaryNeighbors
+	// More receivers lower the faulty ones' share of the upload, and the correct ones' reports then reach the threshold.
+	if r.publisher.isUploading() && r.publisher.isDisputed() && r.needsCorrectReporter() {
+		limit *= 2
+	}
 	switch {
 	case isIsolated || r.deliveries.starvedChunks != 0 || (r.publisher.isUploading() && own.attemptCount > 0):
 		addedCount = maxTemporaryNeighbors
-	case r.publisher.needsMoreReceivers() && len(m.temporary) < maxTemporaryNeighbors:
-		addedCount = maxTemporaryNeighbors - len(m.temporary)
+	case r.publisher.needsMoreReceivers() && len(m.temporary) < limit:
+		addedCount = limit - len(m.temporary)
 	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.GetResolved().Has(lattice.Slot(r.Self))):
 		addedCount, own.nextReadBack = 1, now+2*(now-own.releasedAt)
 	default:
@@ -192,7 +197,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	}
 	for range addedCount {
 		replaced := slices.IndexFunc(m.temporary, isIdle)
-		if len(m.temporary) == maxTemporaryNeighbors && replaced < 0 {
+		if len(m.temporary) >= limit && replaced < 0 {
 			return
 		}
 		// Every other one is a primary holder of a missing chunk. The only correct holder may be any node, though.
@@ -205,7 +210,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 				return
 			}
 		}
-		if len(m.temporary) == maxTemporaryNeighbors {
+		if len(m.temporary) >= limit {
 			m.temporary = slices.Delete(m.temporary, replaced, replaced+1)
 		}
 		m.temporary, m.requestedAt[id] = append(m.temporary, id), now

@@ -261,7 +261,7 @@ func TestOnlyMostNeighborsReportsMoveFirstCopies(t *testing.T) {
 	for _, peer := range slices.Concat(peers[1:], peers[1:]) {
 		f.receive(peer, report)
 	}
-	if f.advance(300 * millisecond); f.findPeer(peers[0]).assigned == 0 || len(f.neighbors) != len(peers)+maxTemporaryNeighbors {
+	if f.advance(300 * millisecond); f.findPeer(peers[0]).assigned == 0 || len(f.neighbors) != len(peers)+2*maxTemporaryNeighbors {
 		t.Fatalf("after 5 reports the lab has %d neighbours, and assigns %#x to node %d", len(f.neighbors), f.findPeer(peers[0]).assigned, peers[0])
 	}
 	f.connect(f.neighbors[len(peers)])

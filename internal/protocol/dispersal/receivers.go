@@ -193,7 +193,16 @@ func (pub *publisher) receiveFailedHolders(reporter *peer, bitmap []byte) error 
 // isDistrusted reports whether f+1 nodes, or over two thirds of the node's possible neighbours, have reported p as a failed holder. With a lower
 // threshold, false reports would direct the upload to the faulty nodes (journal/withholding-receivers.md).
 func (r *roundState) isDistrusted(p *peer) bool {
-	return r.reportCounts[p.id] > min(r.Config.FaultBound(), (len(r.machine.base)+maxTemporaryNeighbors)*2/3)
+	return r.reportCounts[p.id] > r.getReportThreshold()
+}
+
+func (r *roundState) getReportThreshold() int {
+	return min(r.Config.FaultBound(), (len(r.machine.base)+maxTemporaryNeighbors)*2/3)
+}
+
+// needsCorrectReporter reports whether faulty nodes alone can make no holder distrusted.
+func (r *roundState) needsCorrectReporter() bool {
+	return r.getReportThreshold() == r.Config.FaultBound()
 }
 
 // withdrawFirstCopies ends the assignment to p of those of chunks that are unacknowledged.

@@ -100,7 +100,8 @@ func (u *uploads) admitsRequest(p *peer, class sendClass, segment update.Segment
 }
 
 // selectPeer returns the peer whose request of class goes next, or nil: the one with the fewest unconfirmed segments that was
-// served longest ago. Peers over their quota are served in proportion to what they delivered.
+// served longest ago. Peers over their quota are served in proportion to what they delivered. A light node serves further copies
+// to a distrusted peer last.
 func (u *uploads) selectPeer(class sendClass) (best *peer) {
 	var bestCost float64
 	for _, p := range u.fullPeers {
@@ -110,6 +111,8 @@ func (u *uploads) selectPeer(class sendClass) (best *peer) {
 		cost := float64(len(p.flight.sentAt))
 		if class == classOverQuota {
 			cost = u.getQuotaUse(p)
+		} else if class == classOwnCopy && !u.isFull() && u.isDistrusted(p) && u.needsCorrectReporter() {
+			cost += maxPendingSegments
 		}
 		if (best == nil || cost < bestCost || cost == bestCost && p.activeAt < best.activeAt) && (class != classForwarded || u.getQuotaUse(p) < 1) {
 			best, bestCost = p, cost

@@ -9,33 +9,29 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-// The uploads take 20 and 27% of the period. See journal/bugs/bug-lying-receivers-start-a-backoff.md.
-func TestLyingReceiversStartNoBackoff(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow test")
-	}
-	for _, seed := range []uint64{28, 31} {
-		if _, err := checkLiarSeed(t, seed, nil); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-// The uploads of some seeds take over a quarter of the period, so that the lead reaches its limit.
+// See journal/bugs/bug-lying-receivers-start-a-backoff.md.
 func TestLyingReceiverSeeds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
+	runSeeds(t, 60, func(seed uint64, trace io.Writer) (string, error) { return checkLiarSeed(t, seed, trace, 7, 10, 13) })
+}
+
+// The correct neighbours are too few to distinguish the liars.
+func TestLyingReceiversStartNoBackoffAmong19FullNodes(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
 	knownbug.ExpectFailure(t, "backoff: node", func(t *testing.T) {
-		runSeeds(t, 60, func(seed uint64, trace io.Writer) (string, error) { return checkLiarSeed(t, seed, trace) })
+		if _, err := checkLiarSeed(t, 1055, nil, 19); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
 // checkLiarSeed draws a network in which f of a slow lab's neighbours withhold its chunks, request them again, and report the correct
 // holders as failed. Its upload takes 20 to 30% of the period. A backoff is a violation.
-func checkLiarSeed(t *testing.T, seed uint64, trace io.Writer) (string, error) {
+func checkLiarSeed(t *testing.T, seed uint64, trace io.Writer, fullCounts ...int) (string, error) {
 	random := rand.New(rand.NewPCG(seed, 8))
-	fullCount, periodSeconds, mbit := choose(random, 7, 10, 13), choose(random, 60, 120, 180), choose(random, 1, 3)
+	fullCount, periodSeconds, mbit := choose(random, fullCounts...), choose(random, 60, 120, 180), choose(random, 1, 3)
 	uploadSeconds := float64(periodSeconds) * (0.2 + 0.1*random.Float64())
 	text := fmt.Sprintf(`
 seed = %d
