@@ -43,6 +43,7 @@ type storage struct {
 	hasRestoredRecords bool
 	nextRestoreTime    time.Duration
 	walOpener          wal.Opener
+	fsyncTime          time.Duration
 	// unsavedConflict is the proof that saveConflict has yet to store, or nil.
 	unsavedConflict *catchup.Conflict
 }
@@ -85,8 +86,14 @@ func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error
 	if err := s.saveRecipe(); err != nil {
 		return nil, replica.WALContents{}, err
 	}
-	return s.walOpener.Open(s.node.options.FS, round)
+	start := s.node.now()
+	log, contents, err := s.walOpener.Open(s.node.options.FS, round)
+	// It syncs the file and its directory.
+	s.fsyncTime = (s.node.now() - start) / 2
+	return log, contents, err
 }
+
+func (s *storage) GetFsyncTime() time.Duration { return s.fsyncTime }
 
 // isChainBehindWAL reports whether an earlier process had certificates that the chain lacks.
 func (s *storage) isChainBehindWAL() bool {

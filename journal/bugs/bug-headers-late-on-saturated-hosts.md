@@ -1,6 +1,6 @@
 # On saturated hosts, updates that are published just before the deadline are missing
 
-Status: open for a lab whose host alone is saturated
+Status: fixed for labs that follow the advice; a header that leaves its host after the deadline cannot count
 
 **Found by** a model-run test of [150 real processes](../every-adversary.md#150-real-processes).
 
@@ -58,4 +58,26 @@ In the simulator, a slow host's header took 1.05 to 1.15 s to its first neighbou
 It now leaves in the step that signs its event (`TestOwnHeaderLeavesBeforeTheBacklogIsVerified`). The gain was not measured, and the real losses were not traced to that wait.
 
 **Rejected:** counting a header until the closing. Keys are revealed once a quorum has signed its deadline events, so only those events can prove that a header is older.
-`TestLabWhoseHostAloneIsSaturatedLosesNoTimelyUpdate` is expected to fail.
+
+## One slow host
+
+**The limit.** A lab with `cpu_speed = 0.002` and fsyncs of 300 ms publishes 0.9 s before the deadline, against its advice. Its header is durable 0.2 s after the other nodes' median deadline, and leaves one fsync later.
+Compare a run in which that lab has a fast host, and publishes 0.5 s after the deadline. The other nodes receive the same header at the same time, and promise 4 forbids them to count it.
+No rule can therefore count the first one, unless a single node may postpone the deadline, which any faulty one would then do in every round.
+`TestSaturatedHostLosesOnlyAnUpdateThatItSignsAfterTheDeadline` replaces the expected failure. So only the advice can protect such a lab.
+
+**The advice did not.** It left a constant 2 s to store an update, which takes three fsyncs in sequence. A full node whose fsyncs alone took 1 s, the supported floor, lost its advised update in round 1.
+It doubled its lead for eight rounds, and lost the update of round 10. The bundled trainers subtract the duration of their last request, but only from their second round on.
+
+**Fix.** A node times the creation of each round's WAL, and adds five fsyncs to the lead, less the 1 s that the margin already has for them. That changes nothing up to 200 ms per fsync.
+Twelve simulated rounds of a period of 1 minute, one seed, in which only one lab's host is slow:
+
+| `cpu_speed`; fsync | Lost by a light node: before; after | By a full node: before; after |
+|---|---|---|
+| 0.002; 300 ms | 0; 0 | 0; 0 |
+| 1; 1 s | 0; 0 | 2; 0 |
+| 1; 3 s | From round 1 on; 0 | From round 1 on; still `rejected` |
+| 0.002; 1 s | 0; 0 | From round 1 on; still `rejected` from round 2 on |
+
+The last two full nodes have timely headers now, and [reveal their keys late](bug-slow-host-reveals-its-key-late.md). Among 7 real nodes with a period of 30 s, a full node with fsyncs of 1 s was `missing` in round 1 before the fix, and not after it, in one run each.
+`TestAdvisedLabWhoseHostAloneIsSlowLosesNoUpdate` failed before.

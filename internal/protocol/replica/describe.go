@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // TakeSnapshot returns the state as of the last Ready.
@@ -47,7 +48,8 @@ func (r *Replica) getPublishLead() time.Duration {
 	if r.round.transfer != nil {
 		lead = r.round.transfer.GetPublishLead()
 	}
-	return lead + r.timing.GetSchedule(r.round.Config, r.round.PeriodState).HeaderSpread()
+	schedule := r.timing.GetSchedule(r.round.Config, r.round.PeriodState)
+	return min(lead+timing.GetDiskLead(r.storage.GetFsyncTime()), schedule.MaxPublishLead()) + schedule.HeaderSpread()
 }
 
 func (r *Replica) describeSigning(snapshot *Snapshot) {

@@ -128,6 +128,7 @@ func (fakeStorage) LoadSigner() SignerState                { return SignerState{
 func (fakeStorage) SaveSignerRecord(signer.Record) error   { return nil }
 func (fakeStorage) LoadMeasurements() ([]byte, error)      { return nil, nil }
 func (fakeStorage) SaveMeasurements([]byte) error          { return nil }
+func (fakeStorage) GetFsyncTime() time.Duration            { return 0 }
 func (fakeStorage) LoadTimer() ([]byte, error)             { return nil, nil }
 func (fakeStorage) SaveTimer([]byte) error                 { return nil }
 func (fakeStorage) ClosePayloads(certificate.Table) error  { return nil }

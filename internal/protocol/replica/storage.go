@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -31,6 +33,8 @@ type Storage interface {
 	SaveTimer(data []byte) error
 	// OpenWAL opens or creates the WAL of round, and deletes those of earlier rounds but one.
 	OpenWAL(round uint64) (WAL, WALContents, error)
+	// GetFsyncTime returns the time that one fsync took in the last OpenWAL.
+	GetFsyncTime() time.Duration
 
 	// OpenPayloads opens the chunks of the open round, and on a full node its audit.
 	OpenPayloads(PayloadOptions) (PayloadContents, error)

@@ -69,5 +69,11 @@ func (s Schedule) MaxSubstitutionTime() time.Duration { return s.Grace() * 4 / 5
 // PublishMargin is the time that a node needs to encode, seal and store an update: 2 s.
 func (s Schedule) PublishMargin() time.Duration { return min(s.Period/8, 2*time.Second) }
 
+// GetDiskLead returns what a slow disk adds to PublishMargin, which has 1 s for fsyncs. The payload, the header and its event
+// are synced in turn, and each of the last two may first wait for an fsync of the event loop.
+func GetDiskLead(fsyncTime time.Duration) time.Duration {
+	return max(5*fsyncTime-time.Second, 0)
+}
+
 // MaxPublishLead bounds the time before the deadline at which a trainer is told to publish: 60 s.
 func (s Schedule) MaxPublishLead() time.Duration { return s.Period / 2 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -190,6 +191,8 @@ func (s *storage) OpenWAL(round uint64) (_ replica.WAL, contents replica.WALCont
 	s.walRecords.resolveReferences(contents.Records)
 	return timed, contents, err
 }
+
+func (s *storage) GetFsyncTime() time.Duration { return s.host.FsyncDelay }
 
 // Reopen replaces the archive, which refuses all writes after one has failed.
 func (s *storage) Reopen() error {

@@ -1,0 +1,15 @@
+# A full node on a slow host reveals its key too late
+
+Status: open with the default `straggler_timeout`
+
+**Symptom.** One full node has fsyncs of 1 s, which is the floor for disks, and publishes as advised. Its update is `rejected`: in one of three rounds on 7 real nodes with a period of 30 s, and in the simulator
+once it also has `cpu_speed = 0.002`. There it then gets a backoff.
+
+**Cause.** In the simulated trace the holders had the payload before the deadline. The node's event loop, which waits for each fsync, saw the closing about 2 s after the others, and its key had not arrived when
+their `straggler_timeout` of 3 s ended. The real loss was not traced. The other nodes have no lag, so they lengthen no timeout, and cannot tell this lab from one that withholds its key.
+
+**Workaround.** With `straggler_timeout = "10s"` the real network lost no update in five rounds, and the simulated one none in twelve.
+
+**Not built.** Such a node could give its key to delegates before the deadline, as at a [clean stop](../reveal-delegates.md), or reveal it outside the event loop.
+
+**Test.** `TestSlowHostRevealsItsKeyWithinTheStragglerTimeout` passes with 10 s, and is expected to fail with the default.
