@@ -59,3 +59,6 @@ The slopes are the medians over all pairs of profiles from round 300 on.
 **No leak shows, and the test still fails.** The permanent 0.23 kB alone take about 0.8 kB of RSS, because `GOGC` is 250 with a small model. Only a replay index outside the heap, or one that forgets, could meet the limit.
 The rest of the RSS is not in the live heap, and is not explained. It does not come from the start: 20 rounds after one, the median RSS is 51.2 to 51.4 MB in each 400 rounds from round 800 on.
 The CPU time did not grow: rounds 51-100 and 401-450 took 4.56 and 4.40 s.
+
+The run broke no promise, and accepted 43,297 of 43,298 timely updates. A node with an empty disk needed over 5 s to fetch 2,000 rounds on the saturated cores, and so abstained
+one round longer than the checker allows.
