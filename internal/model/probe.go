@@ -134,7 +134,8 @@ type measurement struct {
 	wasAbsent bool
 }
 
-// findTypical returns the weighted median of one kind of value, and that of its magnitudes.
+// findTypical returns the weighted median of one kind of value, and that of its magnitudes. Faulty labs with values near 0 can lower the
+// latter to the smallest honest one, which would inflate the honest labs' noise. So it is at least half of the magnitude that over a third of the weight reaches.
 func (s *Scorer) findTypical(measurements []measurement, kind codec.ScoreKind) (median, magnitude float64) {
 	var values, magnitudes []float64
 	var weights []int
@@ -142,10 +143,13 @@ func (s *Scorer) findTypical(measurements []measurement, kind codec.ScoreKind) (
 		values, magnitudes = append(values, m.values[kind]), append(magnitudes, math.Abs(m.values[kind]))
 		weights = append(weights, s.current.roster[m.participant])
 	}
-	if rank := weighted.Sum(weights) / 2; weighted.Sum(weights) > 0 {
-		return weighted.Sort(values, weights).Select(rank), weighted.Sort(magnitudes, weights).Select(rank)
+	totalWeight := weighted.Sum(weights)
+	if totalWeight == 0 {
+		return 0, 0
 	}
-	return 0, 0
+	sorted, faultyWeight := weighted.Sort(magnitudes, weights), (weighted.Sum(s.current.roster)-1)/3
+	referenceMagnitude := sorted.Select(max(totalWeight-1-faultyWeight, 0))
+	return weighted.Sort(values, weights).Select(totalWeight / 2), max(sorted.Select(totalWeight/2), referenceMagnitude/2)
 }
 
 // addAllowances raises the effects of the labs with the profile of other data, by the responses in scores. A lab that has no profile

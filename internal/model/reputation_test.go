@@ -273,3 +273,15 @@ func sampleValues(scorer *Scorer, values []float32) (sampled []float32) {
 	}
 	return sampled
 }
+
+func TestFaultyLabsWithValuesNearZeroDoNotSetTheTypicalMagnitude(t *testing.T) {
+	// Lab 0 scores. The labs 1 to 3 have under a third of the weight, and the effect of lab 4 is small by chance.
+	scorer := Scorer{current: ScoredRound{Sketches: Sketches{roster: Roster{2, 1, 1, 1, 2, 1, 1, 1, 1}}}}
+	var measurements []measurement
+	for index, effect := range []float64{0.001, 0.001, 0.001, 0.01, 1, -1, 1, 1} {
+		measurements = append(measurements, measurement{participant: 1 + index, values: ratios{effect}})
+	}
+	if _, magnitude := scorer.findTypical(measurements, codec.Effect); magnitude != 0.5 {
+		t.Errorf("the typical magnitude is %v, expected 0.5", magnitude)
+	}
+}

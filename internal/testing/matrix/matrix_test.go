@@ -302,3 +302,26 @@ func TestInvalidAttackIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// The attackers' effects are near 0. As the typical magnitude, they would inflate the noise of the honest labs' effects.
+func TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit(t *testing.T) {
+	checkCredit := func(t *testing.T, attack string, seed uint64) {
+		options := testOptions
+		options.Attacks, options.Seeds, options.Censor, options.IsWeighted, options.Overstatement = []string{attack}, []uint64{seed}, false, true, 1
+		options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount, options.RoundCount = 10, 0.3, 4, 20_000, 24
+		if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
+			t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
+		}
+	}
+	t.Run("tiny updates", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("slow test")
+		}
+		checkCredit(t, "scale:factor=0.01", 4102)
+	})
+	// journal/bugs/bug-useless-updates-cost-honest-credit.md has the entry.
+	t.Run("fixed direction", func(t *testing.T) {
+		knownbug.SkipUnlessRequested(t)
+		knownbug.ExpectFailure(t, "of the worst lab's updates are paid", func(t *testing.T) { checkCredit(t, "fixed_direction", 3) })
+	})
+}
