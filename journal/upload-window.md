@@ -47,6 +47,9 @@ Two changes to the assignment mattered as much:
 | 8B; 100 Mbit/s | 1.01; 1.11 | 8.3; 16, and 30 accepted |
 | 8B; 1 Gbit/s | 1.02; 1.16 | |
 
+**The busiest lab has since risen above the target of 1.25 copies.** Three seeds of each row at 18f0f9b2 accept all 50 updates, and the median lab sends at most 1.03 copies. The busiest sends 1.16 to 1.37 at 100 Mbit/s,
+and 1.34 to 2.00 at 1 Gbit/s. At 7d46e877 two seeds of the second row gave 1.59 and 1.38. The cause is not traced.
+
 In the last row the model reaches the light nodes 168 s after the deadline, because ten uplinks serve 40 aggregates of 4 GB.
 
 Round 1 of `sync/ordinary-day` took 27.5 s before, and 27.6 s with segments, in 108 and 111 CPU-seconds. The window took it from 29.7 to 29.8 s, at a commit with other changes.
