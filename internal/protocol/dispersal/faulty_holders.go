@@ -1,14 +1,13 @@
 package dispersal
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// findFaultyHolders returns the creators that lag whatever they have endorsed: flooders, forkers, censors, and those that have cut early. No correct
+// findFaultyHolders returns the creators that lag whatever they have endorsed: flooders, forkers, and those that have cut early. No correct
 // node cuts while most updates are unresolved, unless its grace period is over, so an early cutter will not attest the decided table in time.
 // A creator that gossip has lost lags until it reports any progress, so its substitutes start with the first publish.
 func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
@@ -19,9 +18,6 @@ func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 	timely := h.Consensus.GetTimely()
 	isEarly := now < graceEnd-h.timing.Grace()/2 && 2*timely.Without(h.Consensus.GetResolved()).Count() > timely.Count()
 	faulty := lattice.NewBits(h.Layout.GetNodeCount())
-	if knobs['K'] {
-		faulty = h.findCensors()
-	}
 	for creator, id := range h.Config.FullNodes {
 		if isEarly && h.Consensus.HasCut(genesis.Creator(creator)) {
 			h.earlyCutters.Add(lattice.Slot(creator))
@@ -32,28 +28,4 @@ func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 		}
 	}
 	return faulty
-}
-
-// findCensors returns the creators that have declined most labs' updates, of which at most f nodes refuse each. readRefusals would
-// replace them by rank, and the plan would later give those stripes to other nodes (journal/wasted-bytes.md).
-func (h *holders) findCensors() lattice.Bits {
-	censors := lattice.NewBits(h.Layout.GetNodeCount())
-	var refused []genesis.Participant
-	for slot := range h.getUnresolved().All() {
-		if count := h.Consensus.CountRefusals(genesis.Participant(slot)); count > 0 && count <= h.Config.FaultBound() {
-			refused = append(refused, genesis.Participant(slot))
-		}
-	}
-	for creator := genesis.Creator(0); int(creator) < h.Layout.GetNodeCount() && !h.isMinority(len(refused)); creator++ {
-		stripe, declinedCount := bits.TrailingZeros64(uint64(h.Layout.GetPrimaryStripes(creator)))%h.Layout.GetStripeCount(), 0
-		for _, participant := range refused {
-			if h.Consensus.HasDeclined(creator, participant, stripe) {
-				declinedCount++
-			}
-		}
-		if !h.isMinority(declinedCount) {
-			censors.Add(lattice.Slot(creator))
-		}
-	}
-	return censors
 }

@@ -40,16 +40,13 @@ func (h *holders) planActiveStripes() {
 	// Nodes can disagree on whether a creator that makes some progress lags. So it is replaced last, which moves no other stripe.
 	isAbsent := make([]bool, nodeCount)
 	for creator := range genesis.Creator(nodeCount) {
-		isAbsent[creator] = h.isLagging[creator] && h.speeds[creator][0] == 0 && (knobs['p'] || h.Consensus.CountEndorsedPieces(creator, h.Layout.GetStripes()) == 0)
+		isAbsent[creator] = h.isLagging[creator] && h.speeds[creator][0] == 0 && h.Consensus.CountEndorsedPieces(creator, h.Layout.GetStripes()) == 0
 	}
 	for planIndex := range planCount {
 		h.measured = h.Layout.ScaleCapacities(func(creator genesis.Creator) float64 {
 			return float64(h.getSpeed(creator, planIndex)) / float64(fullSpeed)
 		})
 		load := h.measured.EstimateLoad(func(creator genesis.Creator) bool { return isAbsent[creator] })
-		if knobs['n'] {
-			load *= 0.88
-		}
 		h.planDuration = h.estimateTransferTime(load)
 		for creator := range genesis.Creator(nodeCount) {
 			if h.speeds[creator][planIndex] != 0 {
@@ -70,16 +67,16 @@ func (h *holders) planActiveStripes() {
 // relieveCreator replaces creator for all but its stripes of lowest rank, if it has far more than maxCount.
 func (h *holders) relieveCreator(creator genesis.Creator, maxCount float64, planIndex int) {
 	kept := h.activeByCreator[creator] &^ h.replaced[creator]
-	if tolerance := max(loadTolerance, float64(h.timing.HolderTimeout())/float64(max(h.planDuration, 1))); float64(kept.Count()) <= (1+tolerance)*maxCount {
+	timeoutShare := float64(h.timing.HolderTimeout()) / float64(max(h.planDuration, 1))
+	if float64(kept.Count()) <= (1+max(loadTolerance, timeoutShare))*maxCount {
 		return
 	}
-	// By the second plan, half of the time has gone into all its stripes alike.
-	if planIndex > 0 {
-		maxCount /= 2 - maxCount/float64(kept.Count())
+	// Until the plan, a share of the time has gone into all its stripes alike: about two HolderTimeouts until the first, and half until the second.
+	elapsedShare := 0.5
+	if planIndex == 0 {
+		elapsedShare = min(2*timeoutShare, elapsedShare)
 	}
-	if s := min(2*float64(h.timing.HolderTimeout())/float64(max(h.planDuration, 1)), 0.5); planIndex == 0 && knobs['m'] {
-		maxCount *= (1 - s) / (1 - s*maxCount/float64(kept.Count()))
-	}
+	maxCount *= (1 - elapsedShare) / (1 - elapsedShare*maxCount/float64(kept.Count()))
 	h.replaced[creator] = h.Layout.GetStripes()
 	for _, stripe := range h.Layout.SortByRank(kept, creator)[:int(maxCount)] {
 		h.replaced[creator] &^= 1 << stripe

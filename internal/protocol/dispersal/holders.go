@@ -52,7 +52,6 @@ type holders struct {
 	speeds         [][planCount]speed
 	endorsedCounts []endorsedCount
 	isLagging      []bool
-	isSlow         [1024]bool
 	earlyCutters   lattice.Bits
 	hasNewSpeeds   bool
 	speedMeter     speedMeter
@@ -77,7 +76,7 @@ type endorsedCount struct{ own, median int }
 // audited, at this node and as the median holder has reported them.
 type progressSample struct {
 	at                                     time.Duration
-	activeCount, storedCount, auditedCount int
+	storedCount, auditedCount              int
 	medianStoredCount, medianEndorsedCount int
 }
 
@@ -202,10 +201,6 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 	if lacksEndorsements || (!isNearlyDone && sample.medianEndorsedCount-h.samples[0].medianEndorsedCount > h.labCount/busyDivisor) {
 		h.busyAt = now
 	}
-	sample.activeCount = activeCount / h.primaryChunks.Count()
-	if knobs['b'] && (activeCount/h.primaryChunks.Count()-h.samples[0].activeCount) > h.labCount/busyDivisor {
-		h.busyAt = now
-	}
 	h.samples = append(h.samples, sample)
 	for h.samples[1].at+h.holderTimeout <= now {
 		h.samples = h.samples[1:]
@@ -249,9 +244,6 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		}
 		endorsed := h.countEndorsed(creator)
 		storedCount, auditedCount := scale(reference.storedCount, reference.medianStoredCount), scale(reference.auditedCount, reference.medianEndorsedCount)
-		if knobs['A'] && wasLagging {
-			auditedCount = scale(reference.medianEndorsedCount, reference.medianEndorsedCount)
-		}
 		storesTooFew := 3*max(h.noted[creator]+step, endorsed) < lagThreshold*storedCount
 		endorsesTooFew := unscaledCount >= step && 3*endorsed < lagThreshold*auditedCount
 		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= unscaledCount
@@ -259,10 +251,6 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		if h.isCPUSaturated() {
 			storesTooFew, endorsesTooFew, hasStopped = storesTooFew && h.noted[creator] == 0, endorsesTooFew && endorsed == 0, false
 		}
-		if knobs['a'] && wasLagging && endorsed > 0 && h.closedAt.IsSet() && !h.isCPUSaturated() && h.isSlow[creator] {
-			endorsesTooFew = true
-		}
-		h.isSlow[creator] = storesTooFew || endorsesTooFew || hasStopped
 		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(lattice.Slot(creator)))
 		hasChanged = hasChanged || h.isLagging[creator] != wasLagging
 	}
@@ -286,14 +274,10 @@ func (h *holders) getReach(activeDepth int, lateness time.Duration) update.Chunk
 // readRefusals replaces at once the holders that have refused an update and will not endorse it. A sixth of all honest
 // updates have one mistaken refusal. An update with more than half a stripe's holders against it waits for readEndorsements (journal/load-by-capacity.md).
 func (h *holders) readRefusals() {
-	refusedCount := 0
-	for slot := range h.getUnresolved().All() {
-		refusedCount += min(h.Consensus.CountRefusals(genesis.Participant(slot)), 1)
-	}
 	for slot := range h.getUnresolved().All() {
 		e, participant := &h.entries[slot], genesis.Participant(slot)
 		e.declined = 0
-		if count := h.Consensus.CountRefusals(participant); knobs['k'] && !h.isMinority(refusedCount) || count == 0 || count > (h.Layout.GetReplicationFactor()+1)/2 {
+		if count := h.Consensus.CountRefusals(participant); count == 0 || count > (h.Layout.GetReplicationFactor()+1)/2 {
 			continue
 		}
 		for stripe := range h.getWholeStripes(h.getReach(h.activeDepth, 0) &^ h.activeChunks).All() {
@@ -337,10 +321,10 @@ func (h *holders) readEndorsements(now time.Duration) {
 	// once the median holder has half of its own, and in the second half of the grace period also extends its reach.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
 	isUrgent := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2
-	isAhead := !knobs['d'] && h.hasActivePieces && 2*h.samples[0].medianEndorsedCount >= h.labCount
+	isAhead := h.hasActivePieces && 2*h.samples[0].medianEndorsedCount >= h.labCount
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {
 		e := &h.entries[slot]
-		if e.unendorsed&^unendorsed != 0 && !(knobs['c'] && e.starvedFor > 0) {
+		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
 		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isAhead || isUrgent) {

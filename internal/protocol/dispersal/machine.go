@@ -98,7 +98,6 @@ type Machine struct {
 	uploadTime time.Duration
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
-	lastSpeed    speed
 	stragglers   straggler.History
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64

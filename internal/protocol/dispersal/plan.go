@@ -15,16 +15,6 @@ func (d *downloads) planDownloads(now time.Duration) {
 	for _, participant := range d.order {
 		e := &d.entries[participant]
 		var needed update.ChunkSet
-		if p := d.findPeer(participant); knobs['i'] && d.holders.relayed[participant]&^e.stored != 0 {
-			kept := e.stored | d.removeOffered(participant, d.holders.relayed[participant])
-			if p != nil {
-				kept |= *d.getAvailable(p, participant) & p.firstCopies
-			}
-			if knobs['j'] {
-				kept = e.stored | d.removeOffered(participant, d.holders.relayed[participant])
-			}
-			d.holders.relayed[participant] &= kept
-		}
 		switch e.state {
 		case stateSealed:
 			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | spareChunks

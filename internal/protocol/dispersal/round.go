@@ -354,7 +354,6 @@ func (r *Round) pollTimeouts(now time.Duration) {
 			r.holders.readAttestations(now)
 		}
 		r.deliveries.checkDeliveries(now)
-		r.trace(now)
 	}
 	r.uploads.window.updateStalls(now)
 	r.publisher.advancePublication(now)

@@ -161,9 +161,6 @@ func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, seg
 		}
 		s.deliveredCount++
 		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
-		if knobs['h'] && wasOverdue {
-			p.deliveredCount--
-		}
 	}
 }
 
@@ -200,9 +197,6 @@ func (d *downloads) receiveRejection(now time.Duration, p *peer, participant gen
 		}
 	}
 	*d.getAvailable(p, participant) &^= 1 << chunk
-	if relayed := d.holders.relayed[p.id] & (1 << chunk) &^ d.entries[p.id].stored; knobs['r'] && participant == p.id {
-		d.holders.relayed[p.id], d.relayedCount = d.holders.relayed[p.id]&^relayed, d.relayedCount-relayed.Count()
-	}
 }
 
 func (d *downloads) cancelRequest(p *peer, key segmentKey) {

@@ -24,7 +24,6 @@ type speedMeter struct {
 	startCount int
 	// planIndex is the plan for which it measures.
 	planIndex int
-	hasOpened bool
 }
 
 // measureSpeed starts once the node has lacked primary pieces of most updates for the time in which the request windows grow.
@@ -33,18 +32,6 @@ func (h *holders) measureSpeed(now time.Duration) bool {
 	meter, incompleteCount := &h.speedMeter, 0
 	if meter.planIndex == planCount {
 		return false
-	}
-	if knobs['O'] && meter.planIndex == 0 {
-		meter.planIndex = planCount
-		h.setSpeed(h.creator, 0, speed(oracle[h.Self]))
-		return true
-	}
-	if knobs['R'] && !meter.hasOpened {
-		meter.hasOpened = true
-		if last := machine.Take(&h.machine.lastSpeed); last != 0 {
-			h.setSpeed(h.creator, 0, last)
-			return true
-		}
 	}
 	duration, chunks := h.timing.HolderTimeout(), h.primaryChunks
 	if meter.planIndex > 0 {
@@ -62,27 +49,14 @@ func (h *holders) measureSpeed(now time.Duration) bool {
 		meter.start.Clear()
 	case !isRunning:
 		meter.start = machine.At(now + h.timing.Dissemination())
-		if knobs['e'] && meter.planIndex == 0 {
-			meter.start = machine.At(now + h.timing.HolderTimeout())
-		}
 	case now <= start:
 		meter.startCount = h.storedSegmentCount
 	case now >= start+duration || !isBusy:
 		fullTime := getTransferTime((h.storedSegmentCount-meter.startCount)*h.Geometry.SegmentBytes, h.Config.CapacityMbit(h.Self))
 		measured := int(min(float64(fullTime)/float64(now-start+h.timing.TransferPoll()/2), 1) * float64(fullSpeed))
-		if knobs['o'] {
-			measured = oracle[h.Self]
-		}
-		h.machine.lastSpeed = max(h.machine.lastSpeed, speed(max(measured, int(minSpeed))))
 		assumed := float64(h.getSpeed(h.creator, 0))
 		// A node that has most of its pieces needs no relief.
 		change, tolerance := float64(max(measured, int(minSpeed)))/assumed-1, speedTolerances[meter.planIndex]
-		if knobs['t'] {
-			tolerance = 0.25
-		}
-		if knobs['s'] && meter.planIndex > 0 && !h.Layout.IsDrawn() {
-			tolerance = 9
-		}
 		if meter.planIndex++; change > tolerance || change < -tolerance && isBusy {
 			h.setSpeed(h.creator, meter.planIndex-1, max(speed(measured), minSpeed))
 			return true

@@ -63,9 +63,6 @@ func (u *uploads) getQuotaUse(p *peer) float64 {
 		}
 		credit += stripes.Count() * 2 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
 	}
-	if creator, _ := u.Config.CreatorIndex(p.id); knobs['g'] && u.isFull() && u.holders.isLagging[creator] {
-		credit = p.deliveredCount + initialCredit
-	}
 	return float64(p.sentCount) / float64(credit)
 }
 
@@ -77,8 +74,6 @@ func (u *uploads) queueRequests(now time.Duration, p *peer, requests SegmentList
 		if participant == u.Self && p.ownRequestCount < 2*u.Geometry.SegmentCount {
 			if class, p.ownRequestCount = classOwnCopy, p.ownRequestCount+1; u.publisher.claimChunk(now, p, u.Geometry.GetChunkIndex(index)) {
 				class = classFirstCopy
-			} else if knobs['f'] && u.isFull() && !u.publisher.isUploading() && u.getQuotaUse(p) >= 1 {
-				class = classForwarded
 			}
 		}
 		if len(p.queues[class]) == 2*maxPendingSegments {
