@@ -1,7 +1,7 @@
 # Bytes beyond the plan
 
 **Problem.** On uneven hosts a node receives a third more than its planned stripes, and with f faulty holders the correct nodes send a quarter more than the floor.
-We traced each node's stored chunks, active stripes and sent segments once per second, and then changed one rule at a time. **One of eleven changes was kept.**
+We traced each node's stored chunks, active stripes and sent segments once per second, and then changed one rule at a time. **One change was kept.** The commit "dispersal: add the variants of journal/wasted-bytes.md" has the others, and the trace.
 
 Times are simulated sync times (p99) in seconds, with CPU time charged, and bytes are the median node's, in updates. A list gives seeds 1, 2 and so on. A **quarter** has 150 labs, 45 full nodes and a quarter of the rates.
 **15 nodes** is the network of `TestFaultyHoldersCostNoHonestUpdate`. Unless the text says otherwise, every run accepted all timely honest updates.
@@ -20,10 +20,12 @@ a slow holder fetches all its stripes alike, and about one stripe's worth of tha
 | An idle node keeps its budget of a 32nd of a stripe | 19.54 | **55** | No. It loses more when speeds [have errors](measured-capacities.md#the-second-real-run) |
 | An oracle gives the true speeds when they are measured, with the kept change | 19.10 | 67 | |
 | An oracle gives them when the round opens, and there is no second plan | **15.89** | **52** | |
+| In a second round: the kept change; instead, each node notes the previous round's speed at the opening | 16.58; 16.99 | 62; 61 | No |
 
-The first seed of the second row, and the single changes of the third and fifth, also had the change to relays below.
+The first seeds of the second, third and fifth rows also had the change to relays below.
+**At true size the kept change gains less:** `scale/600-uneven-hosts` takes 19.79 instead of 20.21 s in one seed, with the same cut and the same bytes.
 
-**Wrong guess:** that the error of the speeds is the problem. Fast nodes do note 0.5 to 0.7 of their rate, because the labs limit the first seconds. But true speeds at that time gained nothing. It is the time that matters.
+**Wrong guess:** that the error of the speeds is the problem. Fast nodes do note 0.5 to 0.7 of their rate, because the labs limit the first seconds. But true speeds at that time gained nothing. Measured speeds of the previous round, noted in time, gained nothing over the kept change either. The oracle's gain needs speeds that are both early and exact.
 
 **The extra bytes are not the delay here.** Idle nodes fetch 12 updates' worth of single pieces, and that gains 0.5 s. Simulated hosts share no CPU or network, so on real ones these bytes may cost more.
 Single pieces also bring the cut forward without completing a stripe. The attestations then follow the cut by up to 2.6 s, like the late ones of the [real run](where-the-time-goes.md#what-stands-in-the-way), which was not traced.
@@ -56,8 +58,8 @@ came 41 to 52 s after it. With publishes 8 s before it, that was 49 to 55 s in 1
 
 | Case | Measured | Cause | What could remove it |
 |---|---|---|---|
-| Uneven hosts | 18.0, against 15.9 with the oracle | The speeds are known 3 s too late | Note the previous round's speed when a round opens. Not built: a relieved node, or one behind slow uplinks, measures its sources and not its link, and would carry that from round to round |
-| The ordinary day at 600 | 7.5 | Holders of six stripes receive at the link rate until their last piece, and store under 2% beyond them and their own update. The cut follows within 0.5 s, and the model 1.2 s later | Fewer bytes |
+| Uneven hosts | 18.0, against 15.9 with the oracle | The speeds are known 3 s too late, and those of fast nodes are too low | A measurement of the link and not of its sources, such as the peak rate of earlier rounds. It must not stay low at a node that has few stripes, or slow sources |
+| The ordinary day at 600 | 7.5, with two of the variants | Holders of six stripes receive at the link rate until their last piece, and store under 2% beyond them and their own update. The cut follows within 0.5 s, and the model 1.2 s later | Fewer bytes |
 | At 150 | 21.3 | 17 stripes take 19 s at the link rate, and the light nodes 1.3 s more. The further 0.1 to 0.2 GB are relays and substitution in the last 2 s. Dropping withdrawn relays, and the idle nodes' substitution, gained 0.15 s | Fewer bytes |
 | 30% of 45 frozen | 49.0 | In a quarter the links idle for 3 s before the cut. The frozen labs' timeouts start only when the backlog of their group ends. The light nodes take 3.3 s through 32 uplinks | Run the timeout of an update with an unoffered chunk during the backlog. Ignoring endorsements as progress gained nothing |
 | f faulty holders at 45 | 50 to 55 | 43 s for the stripes, 2 s until the model and 3.3 s for the light nodes exceed the target of 45 s. Changes of plan cost 2 s | A plan that moves no other stripe when one holder's state changes, and that all nodes still derive alike |
