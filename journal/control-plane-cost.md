@@ -134,3 +134,14 @@ The targets of 0.6 and 8 s are missed.
 
 **The longer tick was withdrawn.** The real runs above added 8 times the excess lag to an overloaded node's tick. With that factor, seed 11 of `TestSaturatedSeedsLoseNoTimelyUpdate` lost three updates, so it is 3 again.
 The seed had passed with 8 before unrelated changes, so its margin is small with either. The real runs were not repeated.
+
+## Registrations and anomalies
+
+**Registrations.** Each `Ready` of consensus looked up the registration of every lab that had named a session in the round, in case it withdrew an absence. That was 20% of the profile of 300 simulated full nodes
+over two rounds, or 65 ms per node, and is now below 0.5%. Labs register in the round in which they start, so later rounds gain nothing. Real runs of 600 nodes were not repeated.
+
+**Round 2 understates the steady state.** `model.ComputeAnomalies` compares every update with those of all labs in up to 8 earlier rounds, of which round 2 has none yet. It was 10% of the CPU time of
+60 real nodes over six rounds. With 600 labs and a full history, `BenchmarkComputeAnomalies` takes 0.34 s on three cores. It runs after the model is certified, so it costs CPU time and no sync time. It is unchanged.
+
+The rest of those six rounds is as flat as before: system calls 18%, signatures 9%, allocation 8%, the scheduler 7% and TLS handshakes 6%. In a round of 60 nodes under `frame`, a node sent 2,500 control messages of dispersal and 900
+announcements of results. Batching those by the lag was not tried.

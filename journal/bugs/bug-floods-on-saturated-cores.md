@@ -127,3 +127,10 @@ Cells give the sync time in seconds and the events. Bold runs broke promise 4. I
 The earlier code fails on a slow host too, but otherwise has 2,100 to 5,100 events. It also passes its deadline 1 to 2 s after the last publish, and the later code after 6 to 9 s.
 One untested explanation: a carrier plants its bomb with its first event, which now carries a registration when the round opens, so nodes hold about 1,800 pending events before the labs publish.
 A slow vote also still counts as a stall, so the nodes fetch bombs during it and may follow them.
+
+## A slow round no longer counts as stalled
+
+The wait for the first verdicts no longer lets a node follow a bomb, and an overloaded node credits the progress of its transfer and its vote. [That entry](../slow-or-stalled.md) has a deterministic reproducer and all runs.
+Nine rounds of 150 real nodes under `fork_bomb` took 38 to 42 s, and three under `frame` 50 to 55 s, without a lost update.
+
+**Open.** None of those runs met a host as slow as those on which the earlier code broke promise 4, and `frame` has only 5 s of margin. The target of 30 s is missed.
