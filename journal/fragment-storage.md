@@ -37,17 +37,18 @@ taskset -c 0-7 go test ./internal/modelstore -run '^$' -bench FragmentRound -ben
 ```
 
 The genesis has 8B parameters in eight fragments, 64 labs, 16 full nodes, 1-bit updates and a 2-bit result. Only the round's fragment of 1B exists, since a round touches no other.
-The benchmark calls the store's jobs directly, without a network, and the sealed updates are in the page cache. Three runs on 8 idle cores of an AMD EPYC:
+The benchmark calls the store's jobs directly, without a network, and the sealed updates are in the page cache. Three processes on 8 idle cores of an AMD EPYC (Zen 3), each with the median of
+three rounds (`-benchtime 3x`). Each also measured its rooflines:
 
-| Phase | Roofline | Seconds | CPU-seconds |
-|---|---|---|---|
-| Read and hash 8 GB, not in the page cache | 3.1 to 4.2 s at the 1.9 to 2.6 GB/s of `dd` with one direct request at a time. Eight readers beat that | 2.62, 2.30, 2.27 | 7.3 to 7.6 |
-| Results of the own stripes: 3.6 GB of pieces, two fifths of all | 0.09 to 0.16 s to copy them once. That omits CRC-32, AES-CTR and the kernels, whose limits were not measured | 1.07, 0.95, 0.89 | 6.8 to 8.3 |
-| Step and hash, beside the write of the aggregate of 0.27 GB | 0.19 to 0.35 s to read and write the state, and 0.65 s for SHA-256 of cached bytes | 0.94, 0.89, 0.98 | 7.0 to 7.8 |
-| Write and sync 8 GB | 3.5 to 5.0 s at the 1.6 to 2.3 GB/s of `dd` | 3.59, 3.01, 3.21 | 1.9 to 2.1 |
+| Phase | Roofline | Seconds | Ratio | CPU-seconds |
+|---|---|---|---|---|
+| Read and hash 8 GB, not in the page cache | 3.8 s at the 2.1 GB/s of `dd` with one direct request at a time. Eight readers beat that, so the disk's limit is unknown | 2.32, 2.19, 2.23 | Below 1 | 7.2 to 7.3 |
+| Results of the own stripes: 3.6 GB of pieces, two fifths of all | 0.31, 0.26, 0.30 s: one copy, CRC-32 and AES-CTR, and a computed 0.08 s for 20 vector operations per block at 4 per cycle | 0.71, 0.57, 0.60 | **2.3, 2.2, 2.0** | 4.9, 3.9, 4.2 |
+| Step and hash, beside the write of the aggregate of 0.27 GB | 0.64 to 0.68 s for SHA-256 of cached bytes. Reading and writing the state takes 0.17 to 0.33 s | 0.98, 0.92, 0.95 | 1.4 to 1.5 | 7.2 to 7.7 |
+| Write and sync 8 GB | 3.8 to 4.7 s at the 1.7 to 2.1 GB/s of `dd` | 3.22, 3.18, 3.32 | Below 1 | 2.0 to 2.1 |
 
-From the decision to the model takes 0.9 to 1.0 s if the node has guessed the table, and 1.8 to 2.0 s if not. The process had 1.07 bytes per parameter of the model at the ends of the phases.
-`TestRoundNeedsTwoBytesOfMemoryPerParameter` bounds the peak at 64M parameters. Only the stripes are not shown to be within twice their roofline.
+From the decision to the model takes 0.9 to 1.0 s if the node has guessed the table, and 1.5 to 1.7 s if not. The process had 1.09 bytes per parameter of the model at the ends of the phases.
+`TestRoundNeedsTwoBytesOfMemoryPerParameter` bounds the peak at 64M parameters. The stripes still miss twice their roofline, and took 0.69 to 0.89 s in the first round of a process. [The kernels' entry](kernels.md#1-bit-updates) has the rest.
 On a shared disk of 200 MB/s the write and the read would take 40 s each, which still fits a period of 150 s.
 
 | Change | Gain by itself |

@@ -31,5 +31,5 @@ Verifying the digest only when two fingerprints are equal was not built: a holde
 - Each byte is hashed once and written once. It is read and decrypted twice, because the clipping needs the decided table.
 - Writes took 43 s of the profile, against 0.1 s per GB in a file that exists. The profile included the first loaded round, which used 5.4 CPU-seconds per node more than the next. That the first use of the pages explains this is a guess.
 - At 1 bit, `BenchmarkFragmentRound` aggregates a GB in 1.3 CPU-seconds with a fragment of 200M parameters. The floor is about 0.46: 0.29 as above, and 0.17 for 20 vector operations per block at 4 per cycle.
-  So that phase misses twice its floor. The kernel's copy takes 0.28 instead of 0.10, and the vector kernels with their Go code about 0.55. Tiles of 255 or 511 groups instead of 127 gained nothing beyond the noise.
+  So that phase misses twice its floor. The kernel's copy takes 0.28 instead of 0.10, and the vector kernels with their Go code about 0.55. [Larger tiles and a 1-bit kernel](kernels.md#1-bit-updates) later saved a third.
 - Reading a fragment spends 71% of its CPU time in SHA-256, and the step 81%. Writing it is bound by the disk.

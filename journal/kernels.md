@@ -45,6 +45,24 @@ is the number of `pread` calls. 8 MB stays, because there is one tile per core.
 *A false alarm:* the outer step first measured slower on 8 cores (400 ms) than on one (220 ms). The benchmark's momentum had
 never been written, and the time went to page faults. With touched memory it is 21 ms.
 
+## 1-bit updates
+
+A node's stripes of a 1B fragment, from 64 updates, took 0.84 and 0.95 s on 8 cores of a Zen 3, or 3.3 and 3.4 times their [roofline](fragment-storage.md#measurements). In alternating runs they now take 0.57 to 0.71 s, or 2.0 to 2.3 times.
+A fragment of 60M parameters has the same model hash before, after and with `-tags purego`.
+
+| Change, in this order | Gain by itself |
+|---|---|
+| No gather for the level norms, which are all equal, and no branch in the rounding of a 2-bit scale | 0.77, 0.88 and 0.83 CPU-s became 0.78, 0.80 and 0.80, for 150M parameters on the Zen 3: within the noise |
+| Tiles of up to 511 groups instead of 127, so that a read has 37 kB instead of 9 | 0.61, 0.73 and 0.70 CPU-s. With 1,023 groups: 0.76, 0.67 and 0.72 |
+| *Removed:* the sum with AVX-512 VNNI, on interleaved bytes of four updates (95697875) | The sum's 122 ms became 25 ms in profiles of 100M parameters on a busy Zen 5. The Zen 3 lacks the instructions |
+| An AVX2 sum for width 1: broadcast a byte of two updates, keep bit i in lane i, multiply and add. It needs no shift and no scalar transposition | 57 ms in the same profile |
+| Nine passes of the selection instead of 13, since the low four bits of a key are 0 | Not timed alone |
+
+*Wrong guesses:* larger tiles had seemed to gain nothing, on a noisy host. And AVX-512 came first again, for a machine that the benchmark did not get. It would be a third kernel for the sum, and save a tenth of the phase on a Zen 5.
+
+**What stands in the way.** The aggregation [leaves one of the 8 cores to the vote](hash-and-cipher-work.md), and its CPU time alone is 1.7 to 2.0 times the roofline. Half of that time is `pread`, CRC-32 and AES-CTR, in the kernel and the standard library.
+The sum takes 21%, the keys, selection and coefficients 15%, and the 2-bit encoder 9%. Byte shuffles in tables of four updates' sums would need about 9 operations per block instead of 13, which is computed to save under 5%.
+
 ## Decryption and hashing
 
 A full node decrypts each piece twice, for the audit and for the aggregation, where `crypto/aes` took a quarter of the time. It uses one block per instruction, and allocates a
