@@ -95,3 +95,23 @@ func TestCutsShortenTheStallOfAVoteOnlyUnderOverload(t *testing.T) {
 		}
 	}
 }
+
+// Gossip must have time to expose a fork before an own event descends from the whole burst.
+func TestBurstOfEventsIsFollowedOnlyAfterADelay(t *testing.T) {
+	const creator, eventCount = 3, 12
+	c := newCluster(t, 4, 4, nil)
+	c.nodes[creator].DisableSigning()
+	c.isLinked = func(int, int) bool { return false }
+	node := c.nodes[0]
+	var tip *dag.Event
+	for range eventCount {
+		tip = c.signAs(creator, dag.Draft{Creator: creator, SelfParent: tip})
+		c.deliver(creator, 0, tip)
+	}
+	if held, followed := node.graph.GetTip(creator).GetHeight(), node.followed[creator].GetHeight(); held != eventCount || followed > undelayedEventCount {
+		t.Errorf("the node holds %d events and follows %d at once, expected %d and at most %d", held, followed, eventCount, undelayedEventCount)
+	}
+	if c.runUntil(c.Now() + node.timing.MaxFollowDelay()); node.followed[creator].GetHeight() != eventCount {
+		t.Errorf("the node follows %d events after MaxFollowDelay, expected %d", node.followed[creator].GetHeight(), eventCount)
+	}
+}
