@@ -2,6 +2,7 @@ package certificate_test
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,4 +41,19 @@ func TestStandingsAreCertifiedWithTheModel(t *testing.T) {
 			t.Errorf("the standings %q verify", invalid)
 		}
 	}
+}
+
+func FuzzStandingsJSON(f *testing.F) {
+	f.Add(`[{"participant":1,"reputation":3,"harm":200},{"participant":4095}]`)
+	f.Add(`[{"participant":65536,"harm":1}]`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var standings certificate.Standings
+		var expected []certificate.Standing
+		if json.Unmarshal([]byte(text), &standings) != nil {
+			return
+		}
+		if err := json.Unmarshal([]byte(text), &expected); err != nil || !slices.Equal(standings.List(), expected) {
+			t.Fatalf("the standings are %+v, expected %+v (error: %v)", standings.List(), expected, err)
+		}
+	})
 }

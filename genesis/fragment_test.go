@@ -1,6 +1,7 @@
 package genesis_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -111,4 +112,18 @@ func TestFragmentSettingsAreValidated(t *testing.T) {
 	if _, err := config.Preview("[settings]\nfragment_count = 2"); err == nil || !strings.Contains(err.Error(), "fragment_count is fixed at 4") {
 		t.Errorf("a vote on fragment_count gave the error %v", err)
 	}
+}
+
+func FuzzFragmentHashesJSON(f *testing.F) {
+	f.Add(fmt.Sprintf(`["%064x", "%064x"]`, 1, 2))
+	f.Add(`["01", null]`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var hashes, decoded genesis.FragmentHashes
+		if json.Unmarshal([]byte(text), &hashes) != nil {
+			return
+		}
+		if encoded, _ := json.Marshal(hashes); json.Unmarshal(encoded, &decoded) != nil || decoded != hashes {
+			t.Fatalf("%s decodes to %x, expected %x", encoded, decoded, hashes)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -129,4 +130,21 @@ func TestCausalMaskIsNotAnOmittedBias(t *testing.T) {
 			t.Errorf("base tensor %q of shape %v: omitted bias %q, expected %q", test.name, test.shape, name, test.expected)
 		}
 	}
+}
+
+func FuzzShardIndexAndHeaders(f *testing.F) {
+	f.Add(`{"weight_map": {"a": "model-1.safetensors"}}`, `{"model.layer.bias": {"shape": [4]}}`, `{"base.layer.lora_A.weight": {}}`)
+	f.Add(`{"weight_map": {"a": "../outside"}}`, `{"__metadata__": {"shape": "text"}}`, `null`)
+	f.Fuzz(func(t *testing.T, index, baseHeader, adapterHeader string) {
+		const lengthField = "12345678"
+		directory := createDirectory(t, map[string]string{
+			shardIndexName: index, "model-00001-of-00002.safetensors": lengthField + baseHeader, "adapter": lengthField + adapterHeader,
+		})
+		if names, _ := listWeightFiles(directory); slices.ContainsFunc(names, func(name string) bool { return !filepath.IsLocal(name) }) {
+			t.Fatalf("the weight files are %q, expected names within the directory", names)
+		}
+		if name := findOmittedBias(filepath.Join(directory, "adapter"), directory); name != "" && !strings.HasSuffix(name, ".bias") {
+			t.Fatalf("the omitted tensor is %q, expected a bias", name)
+		}
+	})
 }

@@ -73,3 +73,19 @@ func FuzzServer(f *testing.F) {
 		}
 	})
 }
+
+func FuzzCompleteRounds(f *testing.F) {
+	entry := &nodepb.RoundCertificates{Decision: certificate.Decision{}.Append(nil), Model: certificate.Model{}.Append(nil)}
+	f.Add(nodepb.Encode(&nodepb.Message{Certificates: []*nodepb.RoundCertificates{{Model: entry.Model}, entry, {}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var message nodepb.Message
+		if nodepb.Decode(data, &message) != nil {
+			return
+		}
+		for _, heldDecision := range []*certificate.Decision{nil, {}} {
+			if decisions, models := decodeCompleteRounds(message.Certificates, heldDecision); len(decisions) != len(models) || len(models) > len(message.Certificates) {
+				t.Fatalf("%d entries give %d decisions and %d models", len(message.Certificates), len(decisions), len(models))
+			}
+		}
+	})
+}
