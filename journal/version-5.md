@@ -47,8 +47,8 @@ does not tie the two names would otherwise lose its work silently. `config.json`
 ## The data directory
 
 `FORMAT` has a checksum, because a flipped bit would otherwise look like a later format and stop the node for good. A damaged file counts as format 0, so every
-migration must be harmless on a present directory. The migrations leave a directory that 0.4.0 can still open. A lab that upgrades before the pause can thus go back, which a
-new version of the signer's record would have prevented.
+migration must be harmless on a present directory. At first the migrations left a directory that 0.4.0 could still open, so that a lab that upgraded before the pause could go back.
+The certified handover then needed a new version of the signer's record, so [going back needs a copy](bugs/bug-return-to-previous-release.md).
 
 ## `verify --config-digest`
 

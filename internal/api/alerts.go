@@ -68,7 +68,8 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	}
 	const resumeCommand = "`jinhollow roster propose --set state=running`"
 	if config.NeedsUpgrade() && config.Settings.State == genesis.Running && !status.Current {
-		addAlert("The network has not paused for the upgrade, as far as this node knows. If the other labs still train, start the previous release on this directory.")
+		addAlert("The network has not paused for the upgrade, as far as this node knows. If the other labs still train, this lab takes no part until they upgrade. " +
+			"The previous release starts only on a copy of the data directory from before the upgrade.")
 	} else if config.NeedsUpgrade() && config.Settings.State != genesis.Ended {
 		addAlert("The network accepts no updates until it votes for protocol version %d, with %s.", genesis.ProtocolVersion, resumeCommand)
 	} else if config.Settings.State == genesis.Paused {

@@ -134,9 +134,9 @@ func TestAlertsNameBanConflictAndUpgrade(t *testing.T) {
 	}
 }
 
-func TestAlertTellsALabThatUpgradedEarlyToGoBack(t *testing.T) {
+func TestAlertTellsALabThatUpgradedEarlyToWaitOrRestoreACopy(t *testing.T) {
 	config := &genesis.Config{Settings: genesis.Settings{ProtocolVersion: 2, State: genesis.Running}}
-	for isCurrent, expected := range map[bool]string{false: "start the previous release", true: "votes for protocol version"} {
+	for isCurrent, expected := range map[bool]string{false: "only on a copy of the data directory", true: "votes for protocol version"} {
 		if alerts := strings.Join(listAlerts(Status{Current: isCurrent}, config), "\n"); !strings.Contains(alerts, expected) {
 			t.Errorf("current is %t, and the alerts %q lack %q", isCurrent, alerts, expected)
 		}
