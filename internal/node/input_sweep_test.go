@@ -216,7 +216,8 @@ func (s *inputSweep) reconnect() {
 	}
 }
 
-func (s *inputSweep) replaceHost() {
+// startHost closes the previous host.
+func (s *inputSweep) startHost() {
 	if s.host != nil {
 		s.Require(s.host.Close())
 	}
@@ -233,9 +234,17 @@ func (s *inputSweep) replaceHost() {
 	s.host.Start()
 	s.host.SetNeighbors(purpose, []genesis.Participant{0})
 	s.host.SetNeighbors(machine.PurposePayload, []genesis.Participant{0})
+}
+
+func (s *inputSweep) replaceHost() {
+	s.startHost()
 	s.WaitUntil("the faulty peer is linked", func() bool {
 		// A suspension would hide the limits under test.
 		s.Labs[0].ReleasePeers()
+		// The last input of the old link can cause one during the dial. A host that is refused does not dial for 30 s.
+		if len(s.host.ListDialFailures()) > 0 {
+			s.startHost()
+		}
 		return len(s.host.GetNeighbors(machine.PurposePayload)) > 0
 	})
 }
