@@ -30,6 +30,7 @@ A decision names 0 for a key that it removes or replaces, and S then keeps the m
 3. A directory has N only if the process that drew N has written it, or it is a copy of that one. Two copies are separated as for any resumed round: their quorums share an honest node. A copy of a running node remains
    [case 1](../docs/internals/verification.md#signing-twice) of a second signature.
 4. So one WAL holds all model statements and skip messages of an honest key, which is what the [proof against two certified models](../docs/internals/protocol.md#a-second-model-signature) assumes.
+   It also holds the predecessor's notes that precede them, [without which the replay drops them](bugs/bug-successor-forgets-its-notes.md).
 5. The successor signs no event and no header. Its attestations can share a sequence number with speculative ones of its predecessor. Notes are no evidence, both are true of the tables that they name, and a peer that keeps the other one has merely lost a message.
 
 A predecessor that still runs may tell a restarting peer that its key has not signed the model. A key with two processes counts against f, as it did before.

@@ -22,6 +22,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"duplicates slow the repair of a header", "route.go", "if !r.isNearDeadline() {", "if true {"},
 		{"false claims slow the repair of a header", "route.go", "r.requestFromAllClaimants(pending) || ", ""},
 		{"an unknown own note is ignored", "note.go", "r.core.ReportUnknownOwnNote()", ""},
+		{"the WAL omits adopted notes", "note.go", "r.adoptedNotes = append(r.adoptedNotes, signed)", ""},
 		{"a durable note is not synced", "note.go", "signed)), true", "signed)), false"},
 		{"f closed notes prove the closing", "closing.go", "(config.FaultBound()+1)*closingEntrySize", "config.FaultBound()*closingEntrySize"},
 		{"a closing proof may repeat a signer", "closing.go", "\t\tisListed[note.Creator] = true\n", ""},

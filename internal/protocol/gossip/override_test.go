@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -50,5 +51,32 @@ func TestSuccessorContinuesTheStreamsOfItsPredecessor(t *testing.T) {
 	n.check(successor.PublishNote(NoteAttestation, []byte{3}))
 	if successor.Ready(); successor.streams[stream].height != 3 {
 		t.Errorf("the own stream has %d notes, expected 3", successor.streams[stream].height)
+	}
+}
+
+// See journal/bugs/bug-successor-forgets-its-notes.md.
+func TestNotesThatFollowAdoptedOnesSurviveARestart(t *testing.T) {
+	n := newNetwork(t, 4)
+	predecessor := n.newNodeAfterHandshake()
+	n.check(predecessor.PublishNote(NoteAttestation, []byte{1}))
+	predecessor.Ready()
+	successor := n.newNodeAfterHandshake()
+	n.check(successor.Receive(0, 1, EncodeBatch(1, &Batch{Notes: predecessor.streams[int(NoteAttestation)*4].notes})))
+	successor.Tick(time.Second)
+	records := successor.Ready().Records
+	successor.GetConsensus().InheritNotes()
+	for _, body := range []byte{2, 3} {
+		n.check(successor.PublishNote(NoteAttestation, []byte{body}))
+		records = append(records, successor.Ready().Records...)
+	}
+
+	restarted := n.newNode(0)
+	n.check(restarted.Restore(records))
+	var bodies []byte
+	for _, note := range restarted.Ready().Notes {
+		bodies = append(bodies, note.Body...)
+	}
+	if expected := []byte{1, 2, 3}; !bytes.Equal(bodies, expected) {
+		t.Errorf("the WAL restores the attestations %v, expected %v", bodies, expected)
 	}
 }

@@ -68,8 +68,10 @@ type Round struct {
 	records       [][]byte
 	mustSync      bool
 	unsignedNotes []Note
-	unsentEvents  []*dag.Event // Scratch space.
-	statistics    Statistics
+	// adoptedNotes are durable notes of the own key that came from peers, and that the WAL lacks.
+	adoptedNotes []*SignedNote
+	unsentEvents []*dag.Event // Scratch space.
+	statistics   Statistics
 }
 
 // stream is one creator's first-branch events, or its notes of one kind.
