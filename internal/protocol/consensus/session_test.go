@@ -56,3 +56,15 @@ func TestRegistrationsOfOneLabCostBoundedRecordsAndEvents(t *testing.T) {
 		t.Errorf("the node lists the generations %v, expected %v", generations, expected)
 	}
 }
+
+// The processes of an upgraded network register in its last round without sessions, whose events cannot carry that.
+func TestRoundWithoutSessionsCarriesNoRegistration(t *testing.T) {
+	c := newCluster(t, 5, 4, nil, func(file *genesis.File) { file.Settings.ProtocolVersion = int(genesis.RuleSessions) - 1 })
+	for node := range c.nodes {
+		c.register(node, genesis.Participant(node), 1)
+		c.register(node, 4, 1)
+	}
+	if decision := c.runToDecision(testPeriod + time.Minute); decision.Sessions != nil {
+		t.Errorf("the decision has the sessions %v, expected none", decision.Sessions)
+	}
+}
