@@ -17,6 +17,8 @@ type handover struct {
 	// session is the own one. namedRound is the first round whose decision names it, or noRound.
 	session    certificate.Session
 	namedRound uint64
+	// firstNamedRound is the least namedRound of all sessions that the process has drawn. The override ends with it.
+	firstNamedRound uint64
 	// decided is the session that the last decision names.
 	decided certificate.Session
 	// earlier holds sessions that began before the own one, and stopped holds Record.StoppedSessions of the start.
@@ -29,7 +31,7 @@ type handover struct {
 
 func (s *Signer) startHandover() {
 	s.handover = handover{
-		earlier: append([]certificate.Session{0}, s.record.Sessions...), stopped: s.record.StoppedSessions, uncertainThrough: noRound,
+		earlier: append([]certificate.Session{0}, s.record.Sessions...), stopped: s.record.StoppedSessions, uncertainThrough: noRound, firstNamedRound: noRound,
 		hasPredecessorEnded: s.record.LockID != "" && s.record.LockID == s.options.LockID && s.options.Recovery == RecoveryAutomatic,
 	}
 	s.drawSession()
@@ -99,7 +101,7 @@ func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Dec
 	}
 	// A session that has only outranked the own one may be that of a dead process, unless it has signed since.
 	if h.decided = decision.Sessions.Get(self); h.decided == h.session {
-		h.namedRound = min(h.namedRound, round)
+		h.namedRound, h.firstNamedRound = min(h.namedRound, round), min(h.firstNamedRound, round)
 	} else if s.isRival(h.decided) && (h.namedRound < round || hasSigned && h.decided == previous) {
 		s.yieldToSuccessor(fmt.Sprintf("the decision of round %d names it", round))
 	}

@@ -82,5 +82,5 @@ func (s *Signer) awaitsOwnEvents() bool {
 // AdoptsOwnEvents reports whether the operator's override covers round: the DAG then continues the chain of own events
 // that peers hold.
 func (s *Signer) AdoptsOwnEvents(round uint64) bool {
-	return s.options.Recovery == RecoveryForceSigning && round <= s.handover.namedRound
+	return s.options.Recovery == RecoveryForceSigning && round <= s.handover.firstNamedRound
 }

@@ -476,3 +476,15 @@ func TestRegistrationOfAnotherRosterIsIgnoredWithoutAnAccusation(t *testing.T) {
 		}
 	}
 }
+
+// The process discards its session and draws another one, which no decision has named yet.
+func TestOverrideDoesNotReturnWithANewSession(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	p := c.startProcess(nil, func(options *Options) { options.Recovery = RecoveryForceSigning })
+	p.requirePermissions(PermitEvents, PermitHeader)
+	p.HandleRoundOutput(c.Now(), consensus.Ready{UnknownOwnEvent: true})
+	p.runFor(2 * timing.Defaults.CallTimeout)
+	if p.requirePermissions(PermitNothing); p.AdoptsOwnEvents(p.rounds.open.Number) {
+		t.Error("the override covers a round after the decision that first named the process")
+	}
+}
