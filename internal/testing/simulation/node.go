@@ -142,6 +142,11 @@ func (n *node) failHost() {
 
 func (n *node) losePower() {
 	n.failHost()
+	n.dropVolatileState()
+}
+
+// dropVolatileState is the effect of a power loss on the disk.
+func (n *node) dropVolatileState() {
 	n.disk.dropUnsyncedWrites(n.random.Uint64())
 	n.disk.lockID = ""
 }

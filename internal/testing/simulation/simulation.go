@@ -123,7 +123,13 @@ func (s *simulation) injectFault(fault Fault) {
 	default:
 		for _, index := range fault.Nodes {
 			n := s.nodes[index]
-			n.losePower()
+			// A triggered fault strikes while the node's messages are in transit. Odd seeds deliver them, and even seeds drop them.
+			if s.Seed%2 == 1 {
+				n.kill()
+				n.dropVolatileState()
+			} else {
+				n.losePower()
+			}
 			n.isStopped = n.isStopped || fault.Kind == Stop
 			if fault.Kind == Wipe {
 				n.disk, n.isWiped = newDisk(), true
