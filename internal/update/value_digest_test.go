@@ -44,6 +44,7 @@ func FuzzComputeValueDigest(f *testing.F) {
 		f.Add(stripeCount, 7-stripeCount, []byte{1, 0, 3, 0, 0, 0, 0, 0, 9, 9, 9})
 	}
 	f.Add(uint8(3), uint8(15), []byte{})
+	f.Add(uint8(36), uint8(6), []byte{'0'}) // The last stripes have no values.
 	f.Fuzz(func(t *testing.T, stripeCount, chunksPerPiece uint8, data []byte) {
 		layout, pieces := newProofLayout(1 + int(stripeCount)%genesis.MaxStripes)
 		format := Format{Geometry: NewGeometry(layout)}
@@ -65,7 +66,9 @@ func FuzzComputeValueDigest(f *testing.F) {
 		for stripe, piece := range pieces {
 			digest := computeDigest(layout, stripe, piece)
 			piece[0] ^= 1
-			if changed := computeDigest(layout, stripe, piece); digest != payload.ValueDigest || changed == digest {
+			// Without values, the first byte belongs to the proof, of which a sibling beyond the last stripe is ignored.
+			hasValues := len(piece) > layout.GetTrailerBytes()
+			if changed := computeDigest(layout, stripe, piece); digest != payload.ValueDigest || hasValues && changed == digest {
 				t.Errorf("stripe %d gives digest %x, and %x after a change, expected %x only before", stripe, digest, changed, payload.ValueDigest)
 			}
 		}
