@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -242,7 +243,7 @@ func (s *inputSweep) replaceHost() {
 		// A suspension would hide the limits under test.
 		s.Labs[0].ReleasePeers()
 		// The last input of the old link can cause one during the dial. A host that is refused does not dial for 30 s.
-		if len(s.host.ListDialFailures()) > 0 {
+		if failures := s.host.ListDialFailures(); len(failures) > 0 && strings.Contains(failures[0].Error, "has suspended this node") {
 			s.startHost()
 		}
 		return len(s.host.GetNeighbors(machine.PurposePayload)) > 0
