@@ -133,3 +133,8 @@ The last nodes of the closing and the model were mostly on hosts that had lost o
 | About 2 | The vote takes 3.1 s after the cut, against 1.2 s in a round without updates | Two guesses were wrong: the aggregation's threads, and the evaluation of the cuts. Fixing both gained 0.6 s | Not traced. The tick that lengthens under lag, on the slowest relays, is the next suspect |
 
 The first cause is a property of these hosts too: three nodes share each, and other tenants take their CPU time. Labs with a machine and 1 Gbit/s each may be nearer to the simulated 7.8 s, but no run shows that.
+
+## The released code, scaled by 16
+
+**Question for separate machines.** Release 0.4.0 quoted 13.2 s for the ordinary day with sizes and links divided by 16, from one round of code before that release. What does 0.5.0 take under the same scaling, beside
+0.4.0 on the same hosts? One machine cannot answer that: 600 nodes saturate its 32 cores with updates of 4 kB. The smallest cluster has eight nodes on each of 75 hosts of 8 cores, as before.
