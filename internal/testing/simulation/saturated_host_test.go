@@ -53,14 +53,19 @@ func TestSaturatedHostLosesOnlyAnUpdateThatItSignsAfterTheDeadline(t *testing.T)
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, violation := range report.Violations {
+		if !strings.HasSuffix(violation.Detail, "lost were those of labs 1, the first as missing") {
+			t.Errorf("got the violation %v, expected at most the missing update of lab 1", violation)
+		}
+	}
 	round := report.Rounds[0]
 	publish, deadline := round.Timeline[0], round.Timeline[1]
 	if publish.Step != "publish" || deadline.Step != "deadline" || publish.LastNodes[0] != 1 {
 		t.Fatalf("the timeline starts with %+v and %+v, expected the publishes, of which that of lab 1 is last, and the deadlines", publish, deadline)
 	}
 	for _, decision := range round.Decisions[1:] {
-		if isLate := decision.Participant == 1 && publish.Max > deadline.Min; decision.Outcome != certificate.OutcomeAccept && !isLate {
-			t.Errorf("the round decides %+v, although the last header is signed at %.2f s and the first deadline is at %.2f s", decision, publish.Max, deadline.Min)
+		if isLate := decision.Participant == 1 && publish.Max > deadline.P90; decision.Outcome != certificate.OutcomeAccept && !isLate {
+			t.Errorf("the round decides %+v, although the last header is signed at %.2f s and the other nodes' deadlines end at %.2f s", decision, publish.Max, deadline.P90)
 		}
 	}
 }
