@@ -248,7 +248,7 @@ func (o *outbox) isCopyDue() bool {
 			break
 		}
 	}
-	if !isDue && o.listDueRegistrations(false) == nil {
+	if !isDue && o.listDueRegistrations(false, false) == nil {
 		return false
 	}
 	isWithinRateLimit := unseen.Has(lattice.Slot(o.options.Self)) || o.checkOrArmTimer(o.now+o.buffer.GetOwnEventDelay(o.now, o.self))

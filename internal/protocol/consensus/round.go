@@ -341,7 +341,7 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 		}
 	}
 	for _, registration := range body.Registrations {
-		r.outbox.addRegistration(registration)
+		r.outbox.addRegistration(registration, false)
 		if registration.IsAbsence() {
 			r.schedule.absent.Add(lattice.Slot(registration.Participant))
 		}

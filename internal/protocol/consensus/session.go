@@ -32,7 +32,8 @@ func (r *Round) AddRegistration(now time.Duration, registration certificate.Regi
 	if r.beginInput(now); registration.Round != r.options.Round || !r.config.IsActive(registration.Participant) {
 		return fmt.Errorf("round %d takes no registration of participant %d for round %d", r.options.Round, registration.Participant, registration.Round)
 	}
-	if lab := r.outbox.addRegistration(registration); len(lab.recorded) < MaxRegistrationRecords && !slices.Contains(lab.recorded, registration) {
+	lab := r.outbox.addRegistration(registration, r.outbox.isRestartDuringAbsence(registration))
+	if len(lab.recorded) < MaxRegistrationRecords && !slices.Contains(lab.recorded, registration) {
 		lab.recorded = append(lab.recorded, registration)
 		r.appendRecord(registration.Append([]byte{recordRegistration}))
 		r.ready.MustSync = true
@@ -54,7 +55,17 @@ func (r *Round) ListRegistrations(participant genesis.Participant) []certificate
 
 func compareDescending(first, second certificate.Registration) int { return second.Compare(first) }
 
-func (o *outbox) addRegistration(registration certificate.Registration) *labRegistrations {
+// isRestartDuringAbsence reports whether registration is the first of a new process whose predecessor is absent. ListRegistrations
+// shows that process the absence, which it withdraws with a second registration if it may publish in the round.
+func (o *outbox) isRestartDuringAbsence(registration certificate.Registration) bool {
+	return o.schedule.absent.Has(lattice.Slot(registration.Participant)) && registration.Session != o.options.Sessions.Get(registration.Participant) &&
+		!slices.ContainsFunc(o.registrations[registration.Participant].greatest, func(known certificate.Registration) bool {
+			return known.NamesSession() && known.Compare(registration) != 0
+		})
+}
+
+// addRegistration takes one with a session as the withdrawal of its lab's absence, unless keepsAbsence is true.
+func (o *outbox) addRegistration(registration certificate.Registration, keepsAbsence bool) *labRegistrations {
 	lab, slot := o.registrations[registration.Participant], lattice.Slot(registration.Participant)
 	if lab == nil {
 		lab = &labRegistrations{copyAt: o.now + o.getCopyDelay(slot)}
@@ -66,8 +77,7 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 	if !isKnown {
 		lab.greatest = slices.Insert(lab.greatest, index, registration)[:min(len(lab.greatest)+1, KeptRegistrationCount)]
 	}
-	// Any session withdraws an absence, because the successor of the absent process may open the round too.
-	if registration.NamesSession() && !o.schedule.returned.Has(slot) {
+	if registration.NamesSession() && !keepsAbsence && !o.schedule.returned.Has(slot) {
 		o.schedule.returned.Add(slot)
 		lab.copyAt = o.now + o.getCopyDelay(slot)
 	}
@@ -76,7 +86,8 @@ func (o *outbox) addRegistration(registration certificate.Registration) *labRegi
 
 // listDueRegistrations returns those that the next own event carries: all that it would not see, if it is a deadline event
 // or a cut, or if the turn of one has come. Each would otherwise take an event of its own.
-func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.Registration) {
+func (o *outbox) listDueRegistrations(isDeadline, isCut bool) (due []certificate.Registration) {
+	isDeadlineOrCut := isDeadline || isCut
 	slots, isDue := o.registered, isDeadlineOrCut
 	if !isDeadlineOrCut {
 		slots = slots.Without(o.followedView.AtLeast(lattice.Accept))
@@ -86,7 +97,12 @@ func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.R
 		}
 	}
 	for slot := range slots.All() {
-		lab := o.registrations[genesis.Participant(slot-o.graph.Space.GetSessionSlot(0))]
+		labSlot := slot - o.graph.Space.GetSessionSlot(0)
+		lab := o.registrations[genesis.Participant(labSlot)]
+		// A carried session withdraws the absence at all nodes, so one that has kept it waits for the cut.
+		if !isCut && lab.greatest[0].NamesSession() && !o.schedule.returned.Has(labSlot) {
+			continue
+		}
 		if o.graph.MayCarry(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut) {
 			due, isDue = append(due, lab.greatest[0]), isDue || o.checkOrArmTimer(lab.copyAt)
 		}
@@ -98,6 +114,6 @@ func (o *outbox) listDueRegistrations(isDeadlineOrCut bool) (due []certificate.R
 }
 
 func (o *outbox) fillRegistrations(draft *dag.Draft) {
-	due := o.listDueRegistrations(draft.Deadline || draft.Witness)
+	due := o.listDueRegistrations(draft.Deadline, draft.Witness)
 	draft.Registrations = due[:min(len(due), dag.MaxCarriedItems-len(draft.Headers)-len(draft.Evidence))]
 }

@@ -68,3 +68,44 @@ func TestRoundWithoutSessionsCarriesNoRegistration(t *testing.T) {
 		t.Errorf("the decision has the sessions %v, expected none", decision.Sessions)
 	}
 }
+
+func TestNewProcessWithdrawsAnAbsenceWithItsSecondRegistration(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// generations are those that node 0 receives. Nodes 1 and 2 receive the first one.
+		generations []uint32
+		// isCarried makes node 0 carry the first registration at once, as a faulty node may.
+		isCarried, isAwaited bool
+	}{
+		{"repeated", []uint32{2, 2}, false, false},
+		{"second", []uint32{2, 3}, false, true},
+		{"carried", []uint32{2}, true, true},
+	} {
+		c := newCluster(t, 5, 4, nil)
+		addRegistration := func(node int, registration certificate.Registration) {
+			if err := c.nodes[node].AddRegistration(c.Now(), registration.Sign(c.Config.NetworkID, c.Keys[4])); err != nil {
+				t.Fatal(err)
+			}
+		}
+		addRegistration(3, certificate.NewAbsence(4, 1))
+		c.runUntil(10 * time.Second)
+		registration := certificate.Registration{Participant: 4, Round: 1, Generation: test.generations[0], Session: 7}
+		addRegistration(1, registration)
+		addRegistration(2, registration)
+		for _, registration.Generation = range test.generations {
+			addRegistration(0, registration)
+		}
+		if test.isCarried {
+			c.nodes[0].schedule.returned.Add(4)
+		}
+		c.runUntil(20 * time.Second)
+		c.publish(4)
+		c.runUntil(testPeriod - time.Second)
+		if isAwaited := c.nodes[3].GetDecision() == nil; isAwaited != test.isAwaited {
+			t.Errorf("%s: isAwaited is %t, expected %t", test.name, isAwaited, test.isAwaited)
+		}
+		if decision := c.runToDecision(time.Minute, c.nodes...); decision.Sessions.Get(4) != 7 {
+			t.Errorf("%s: the decision names the session %d, expected 7", test.name, decision.Sessions.Get(4))
+		}
+	}
+}

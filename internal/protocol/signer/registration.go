@@ -52,9 +52,13 @@ func (s *Signer) updateRegistration() {
 	isDue := r.Round != round || r.Session != session || r.isOutranked && r.signedCount < maxRegistrationsPerRound
 	isRunning := s.state == stateRunning && s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
 	// A process that opens a round after all withdraws its absence, or the round could close before it publishes.
-	isNeeded := s.head.Sessions.Get(s.role.Self) != session || s.absence.round == round && s.rounds.open.Number == round
-	if isDue && isRunning && round == s.currentThrough && isNeeded &&
+	hasReturned := s.absence.round == round && s.rounds.open.Number == round
+	isNeeded := s.head.Sessions.Get(s.role.Self) != session || hasReturned
+	// With that permission a quorum has the first registration, so some honest node recognises the next one as the second.
+	withdrawsInherited := hasReturned && s.absence.isInherited && s.GetPermission() == PermitHeader
+	if (isDue || withdrawsInherited) && isRunning && round == s.currentThrough && isNeeded &&
 		!s.keyCheck.query.IsActive() && (s.options.ConfirmStart == nil || s.options.ConfirmStart()) {
+		s.absence.isInherited = s.absence.isInherited && !withdrawsInherited
 		s.signRegistration(round)
 		s.startQuery()
 	}
@@ -88,7 +92,8 @@ func (s *Signer) addSession(session certificate.Session) {
 }
 
 // startQuery sends the registration to a sample, of which one honest node suffices to carry it. A process that resumes the
-// round or its model asks a quorum, except at the founding, when all nodes ask at once. In an uncertain round it goes on to all.
+// round or its model asks a quorum, except at the founding, when all nodes ask at once. In an uncertain round, and to
+// withdraw an inherited absence, it goes on to all.
 func (s *Signer) startQuery() {
 	r, named := &s.registration, s.head.Sessions.Get(s.role.Self)
 	r.query.Cancel()
@@ -100,7 +105,7 @@ func (s *Signer) startQuery() {
 		peers, target = s.role.ShufflePeers(s.options.Random), s.role.GetSampleSize()
 	case s.isFounding():
 		r.requiredCount, target = s.role.GetSampleSize(), s.role.GetSampleSize()
-	case s.isUncertain(r.Round, named):
+	case s.isUncertain(r.Round, named) || s.absence.round == r.Round:
 		target = r.otherCount
 	}
 	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: r.Append(nil)}})
@@ -113,6 +118,7 @@ func (s *Signer) startQuery() {
 			for _, other := range s.selectUnknownRegistrations(reply.Registration.CallerRegistrations) {
 				s.checkOwnRegistration(peer, other)
 			}
+			s.inheritAbsence(r.Round, reply.Registration.CallerRegistrations)
 			s.checkOwnMessages(reply.Registration.CallerHeader, reply.Registration.CallerEvent)
 			s.countReply(reply.Registration)
 			return true

@@ -75,9 +75,8 @@ func TestJoinerResumesItsDownloadAndIsNotAwaited(t *testing.T) {
 		t.Fatalf("got the error %v and the report %+v, expected no violation", err, report)
 	}
 	for _, round := range report.Rounds[1:] {
-		// The registration after the power loss withdraws the absence of round 3.
-		if isAwaited := round.DeadlineWaitSeconds > 0.5; isAwaited != (round.Round == 3) {
-			t.Errorf("round %d waits %.1f s for its deadline, expected that only round 3 waits", round.Round, round.DeadlineWaitSeconds)
+		if round.DeadlineWaitSeconds > 0.5 {
+			t.Errorf("round %d waits %.1f s for its deadline, expected that it closes with the last header", round.Round, round.DeadlineWaitSeconds)
 		}
 	}
 	// The power loss ends the recovery from the first fault.
@@ -115,6 +114,8 @@ func TestJoinerThatFinishesEarlyWithdrawsItsAbsence(t *testing.T) {
 // The process that opens round 2 is not the one that has announced the absence, and registers another session.
 func TestJoinerThatRestartsAfterItsAbsenceIsAwaited(t *testing.T) {
 	for _, fullNodeCount := range []int{4, 22} {
-		requireNoViolation(t, formatEarlyJoinerScenario(fullNodeCount, `{kind = "stop", nodes = "%[2]d", round = 2, offset = "40s", duration = "1s"},`))
+		for _, kind := range []string{"stop", "kill"} {
+			requireNoViolation(t, formatEarlyJoinerScenario(fullNodeCount, `{kind = "`+kind+`", nodes = "%[2]d", round = 2, offset = "40s", duration = "1s"},`))
+		}
 	}
 }
