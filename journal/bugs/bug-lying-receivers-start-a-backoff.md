@@ -1,6 +1,6 @@
 # Lying receivers give a slow lab a backoff
 
-Status: open for 16 or more full nodes
+Status: open for 13 or more full nodes
 
 **Symptom.** f of a lab's neighbours withhold its chunks, request them again, and report the correct holders as failed. The lab's upload takes 20 to 30% of the period. It got a backoff in 4 of 60 simulated networks, and lost no update.
 
@@ -29,4 +29,7 @@ Seven of twelve neighbours lied, which exceeded the threshold of two thirds of t
 With 19 full nodes and four base neighbours nothing has changed. Two of 25 networks with 19 started a backoff, after 2.36 and 2.58 copies. In a large network f+1 reports exceed any lab's neighbours, so it cannot tell k liars from its m - k correct neighbours,
 and sends at least m / (m - k) copies. The measured copies exceed that bound, so this is not only a limit of the design.
 
-**Tests.** `TestLyingReceiverSeeds` failed before. `TestLyingReceiversStartNoBackoffAmong19FullNodes` is expected to fail.
+On 240 unused seeds of `TestLyingReceiverSeeds`, from 7000 on, 7 failed before these changes, one with a lost update, and 2 start a backoff after them. Both have 13 full nodes and a period of 60 s, and send
+over 2.2 copies. Their uploads take 22 and 28% of the period, so a quarter of the period is no safe bound.
+
+**Tests.** `TestLyingReceiverSeeds` failed before. `TestLyingReceiversStartNoBackoffAmong13FullNodes` and `TestLyingReceiversStartNoBackoffAmong19FullNodes` are expected to fail.

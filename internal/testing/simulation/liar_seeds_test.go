@@ -27,6 +27,16 @@ func TestLyingReceiversStartNoBackoffAmong19FullNodes(t *testing.T) {
 	})
 }
 
+// The upload takes 22% of a period of 60 s.
+func TestLyingReceiversStartNoBackoffAmong13FullNodes(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, "backoff: node", func(t *testing.T) {
+		if _, err := checkLiarSeed(t, 7227, nil, 7, 10, 13); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // checkLiarSeed draws a network in which f of a slow lab's neighbours withhold its chunks, request them again, and report the correct
 // holders as failed. Its upload takes 20 to 30% of the period. A backoff is a violation.
 func checkLiarSeed(t *testing.T, seed uint64, trace io.Writer, fullCounts ...int) (string, error) {
