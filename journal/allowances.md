@@ -31,6 +31,10 @@ A new lab's first update had the median effect, and the moving average carried t
 | The same, and reputations recover three times as fast | +0.100 | Not run |
 | **The first cost counts as steady** | **+0.060** | 1.814; 1.00 |
 
+On the seed 4103, which chose nothing, the attack cost 0.143 instead of 0.229.
+
+**It has a cost, which a later seed showed.** The old allowance also covered the first rounds, in which the tolerance is smallest. [False scores](bugs/bug-false-scores-cost-honest-credit.md) now took credit from a slow honest lab on 2 of 31 seeds, instead of none.
+
 ## Opposition with a negative response: lost
 
 A flip opposes the scorer and has a negative response, and the sketches measure both on a sample that no lab can forge. So the scorer subtracted a multiple of their product from the effect.

@@ -16,6 +16,8 @@ Three on the final rule (401 to 403) paid every update but one: the worst lab ea
 
 ## Costs
 
+The third row has since been [removed](allowances.md#the-heavy-lab-removed).
+
 - The heavy lab overfits, so its lowered reputation had helped: the held-out loss is now 5.03 instead of 4.52, and 6.07 instead of 4.96. A steady poisoner with over a third of the weight gets the same allowance.
 - A flip by a lab that changes under 0.6 times as much as the typical one has no inversion. Its response still counts.
 - `oppose:factor=0.6` on the built-in model is paid for 3% instead of 0%.

@@ -2,7 +2,7 @@
 
 Status: merged into [an open entry](bug-subtle-poison-paid.md) with the same cause
 
-The [exact audit](../reputation.md#the-audit) no longer refuses the subtracted lab, and [reuse](../reuse-and-inversion.md#reuse) finds strong subtractions. A weak one is paid. One of a lab with another language was not measured again; it is steady, so it probably is paid too. The case `subtraction` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
+The [exact audit](../reputation.md#the-audit) no longer refuses the subtracted lab, and [reuse](../reuse-and-inversion.md#reuse) finds strong subtractions. A weak one is paid. So is one of a lab that is alone with its language, which [it ruins](../matrices-0.5.0.md#attacks). The case `subtraction` of `TestSubtlePoisonIsNotPaid` replaces the test below, and the rest of this entry describes the earlier audit.
 
 **Found by** a model-run tester of the audit's fixes, on real nodes with default settings. 0532797 has the bug too.
 

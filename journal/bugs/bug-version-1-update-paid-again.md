@@ -1,6 +1,6 @@
 # An update of release 0.2.0 is paid once more after the upgrade
 
-Status: specified as a limit in [the threat model](../../docs/threat-model.md#what-is-not-detected)
+Status: specified as a limit in [the rules of the scores](../../docs/internals/scoring.md#anomalies)
 
 **Found by** a model-run tester of the operator's tools, after a rollback. It needs none.
 
@@ -27,7 +27,7 @@ So no node can recognize an update whose sketch had expired before the upgrade. 
 | Compare with the sketches of version 1 | They cover only the last 256 rounds, and have no samples. A sketch alone cannot tell a replay from honest updates at a cosine of [0.998](bug-slow-lab-refused-as-replay.md), or from [a later epoch](bug-later-epochs-refused-after-restart.md) |
 | Keep the old layout in upgraded networks | Release 0.3.0 has already changed it, and a vote on `update_bits` changes the pieces again |
 
-**Bound.** Each old update is paid at most once more, because its new fingerprint is then in a certified table. A noisy replay older than `sketch_rounds` [earns the same](../../docs/threat-model.md#what-is-not-detected) in any version.
+**Bound.** Each old update is paid at most once more, because its new fingerprint is then in a certified table. A noisy replay older than `sketch_rounds` [earns the same](../../docs/internals/scoring.md#anomalies) in any version.
 
 **Since protocol version 5,** the digest log of version 1 is [deleted](../reputation.md#the-audit), with its tests, so this holds for every update of release 0.2.0. The bound is the same.
 

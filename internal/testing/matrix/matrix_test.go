@@ -114,6 +114,19 @@ func TestFalseScoresAimedAtOneLabCostItNoCredit(t *testing.T) {
 	}
 }
 
+// journal/bugs/bug-false-scores-cost-honest-credit.md has the entry.
+func TestFalseScoresAimedAtANewLabCostItNoCredit(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, "of the worst lab's updates are paid", func(t *testing.T) {
+		options := testOptions
+		options.Attacks, options.Seeds, options.Censor = []string{attackTargetedScores}, []uint64{4201}, false
+		options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount = 10, 0.3, 4, 20_000
+		if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
+			t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
+		}
+	})
+}
+
 func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
 	options := testOptions
 	options.Attacks = []string{"scale:factor=1000"}
@@ -319,7 +332,7 @@ func TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit(t *testing.T) {
 		}
 		checkCredit(t, "scale:factor=0.01", 4102)
 	})
-	// journal/bugs/bug-useless-updates-cost-honest-credit.md has the entry.
+	// journal/bugs/bug-false-scores-cost-honest-credit.md has the entry.
 	t.Run("fixed direction", func(t *testing.T) {
 		knownbug.SkipUnlessRequested(t)
 		knownbug.ExpectFailure(t, "of the worst lab's updates are paid", func(t *testing.T) { checkCredit(t, "fixed_direction", 3) })

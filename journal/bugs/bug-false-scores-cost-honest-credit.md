@@ -1,6 +1,6 @@
-# Useless updates of a third of the weight cost an honest lab credit
+# Attackers who give false scores can cost an honest lab credit
 
-Status: open for about one run in ten
+Status: open
 
 **Found by** a model-run developer, in the first run of the whole attack matrix with unequal labs.
 
@@ -22,4 +22,7 @@ Two of the three are of the seed 3, which was included because it had failed und
 
 **What remains.** With uneven data, an honest lab's update can raise most other labs' loss for several rounds. A useless update has the effect 0, and false scores lift it. The honest lab then falls short of the typical effect.
 
-**Tests.** The case `tiny updates` of `TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit` fails without the fix. Its case `fixed direction` is expected to fail, and runs on request.
+Likewise, `targeted_scores` from round 1 took credit from the slowest of 10 equal-weight labs, whose effect is near 0: it earned 50% in 24 rounds on the seed 4201, and 75% in 12 rounds on one of the seeds 20 to 49.
+**That is a cost of [the rule for new labs](../allowances.md#the-new-lab-replaced-by-a-rule).** With their earlier allowance, none of these 31 seeds lost credit.
+
+**Tests.** The case `tiny updates` of `TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit` fails without the fix. Its case `fixed direction` and `TestFalseScoresAimedAtANewLabCostItNoCredit` are expected to fail, and run on request.
