@@ -6,7 +6,7 @@ Status: open
 
 **Symptom.** `partial_replay` is always paid, at 0.03 to 0.04 nats. A lab's first `replay:factor=0.9` is accepted and paid, and so are its first two to four other forged updates. Label flips are paid, at 0.12 to 0.19 nats. Release 0.4.0 refused these, and held label flips to 0.02 nats by paying a third of them.
 
-**Cause.** The statistical checks that refused these also refused honest labs, and are [deleted](../reputation.md#the-audit). Scores act a cycle later, and no anomaly covers a replay of some stripes.
+**Cause.** The statistical checks that refused these also refused honest labs, and are [deleted](../reputation.md#the-audit). Scores act [a cycle later](../allowances.md#what-stands-in-the-way), and no anomaly covers a replay of some stripes.
 
 **Fixed part.** Mixtures, replayed aggregates, predictions, subtractions and strongly noisy replays were paid too, until [reuse](../reuse-and-inversion.md) became an anomaly.
 
