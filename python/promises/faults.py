@@ -11,6 +11,7 @@ from random import Random
 from promises.clients import publish_update
 from promises.network import Network, Node
 from promises.proxy import BlockMode, Link
+from promises.record import Event, shows_registration
 
 Fault = Callable[[Network, Random], Awaitable[None]]
 BLOCK_MODES: list[BlockMode] = ["hold", "reset"]
@@ -411,6 +412,44 @@ async def erase_disks_in_turn(network: Network, generator: Random) -> None:
         network.start_nodes(nodes)
         if not await network.wait_until(lambda: all(node.is_signing() for node in nodes), 2 * network.period + 60):
             return
+
+
+async def wait_for_status(network: Network, node: Node, condition: Callable[[Event], object]) -> None:
+    """Poll `node` faster than its readers do, for at most two periods."""
+    end = network.get_time() + 2 * network.get_current_period()
+    while network.get_time() < end:
+        code, status = await network.send_request(node, "status", "status?wait=0s")
+        if code == 200 and condition(status):
+            return
+        await asyncio.sleep(0.01)
+
+
+async def erase_disk_during_handover(network: Network, generator: Random) -> None:
+    """f full nodes abstain after losing their disks, and another loses its disk between their round's decision and model.
+
+    That model then needs the signatures of the successors, which may also crash.
+    """
+    observer, last_signer, *successors = generator.sample(network.full, network.fault_bound + 2)
+    number = network.finalized_round + 2
+    await wait_for_status(network, observer, lambda status: status["round"] >= number)
+    erase_disks(network, successors)
+    network.start_nodes(successors)
+    await network.wait_until(lambda: all(shows_registration(node.status) for node in successors), network.period)
+    # A decision that misses a registration leaves more than f full nodes abstaining in the next round.
+    await asyncio.sleep(1.5)
+    status = (await network.send_request(observer, "status", "status?wait=0s"))[1]
+    if (status.get("round"), status.get("phase")) != (number, "open"):
+        return
+    await wait_for_status(network, observer, lambda status: status["decided_round"] >= number)
+    if generator.random() < 0.3:
+        await wait_for_status(network, last_signer, lambda status: status["finalized_round"] >= number)
+    network.proxy.drop_connections([last_signer.index])
+    erase_disks(network, [last_signer])
+    network.record_event("handover", round=number, successors=[node.index for node in successors])
+    if generator.random() < 0.5:
+        await asyncio.sleep(generator.uniform(0, 0.2))
+        await crash_nodes(network, successors, 0)
+    network.start_nodes([last_signer])
 
 
 # Departures

@@ -44,6 +44,8 @@ class Node:
     idle_streams: list[Stream] = field(default_factory=list)
     queued_updates: dict[int, str] = field(default_factory=dict)
     """The name of the update that got 202, by round."""
+    is_member: bool = True
+    """False until a vote has added the lab. Only a member's node is started."""
 
     def is_signing(self) -> bool:
         return bool(self.status.get("current")) and "not_signing_reason" not in self.status
@@ -95,7 +97,7 @@ class Network:
             self._run_command("keygen", f"--weight={node.weight}", *flags)
         settings = {"round_period": f"{self.period}s", "fragment_count": str(self.fragment_count), **settings}
         flags = [f"--set={key}={value}" for key, value in settings.items()]
-        entry_files = [f"{node.index}.toml" for node in self.nodes]
+        entry_files = [f"{node.index}.toml" for node in self.list_members()]
         self._run_command("genesis", "create", "--model=model.safetensors", *flags, *entry_files)
         for node in self.nodes:
             await self._initialize_node(node)
@@ -108,6 +110,7 @@ class Network:
     async def _initialize_node(self, node: Node) -> None:
         flags = [f"--key={node.index}.key", f"--api-address={self.host}:{FIRST_API_PORT + node.index}"]
         flags += [f"--listen={self.host}:{FIRST_PEER_PORT + node.index}"] * node.is_full
+        flags += [] if node.is_member else ["--joining"]
         self._run_command("init", str(node.directory), "--model=model.safetensors", *flags)
         node.token = (node.directory / "api-vote.token").read_text().strip()
         with (node.directory / "node.toml").open("a") as config:
@@ -115,6 +118,9 @@ class Network:
             for index in (target.index for target in self.full if target is not node):
                 port = await self.proxy.open_link((node.index, index), self.host, FIRST_PEER_PORT + index)
                 print(f'{index} = "{self.host}:{port}"', file=config)
+
+    def list_members(self) -> list[Node]:
+        return [node for node in self.nodes if node.is_member]
 
     def list_delegates(self, node: Node) -> list[Node]:
         return [self.full[(node.index + offset) % len(self.full)] for offset in (1, 2)]
@@ -199,7 +205,7 @@ class Network:
 
     def start_nodes(self, nodes: Iterable[Node]) -> None:
         for node in nodes:
-            if node.process:
+            if node.process or not node.is_member:
                 continue
             node.start_count += 1
             with (node.directory / "node.log").open("a") as log:

@@ -85,6 +85,23 @@ async def vote_across_another_vote(network: Network, generator: Random) -> None:
     await wait_for_agreement(network, amendments[0])
 
 
+async def add_lab(network: Network, generator: Random) -> None:
+    """A vote adds the next joiner, with a fault. That lab, or the nodes that serve it, then fail during its catch-up."""
+    if joiner := next((node for node in network.nodes if not node.is_member), None):
+        amendment = "[[add]]\n" + (network.directory / f"{joiner.index}.toml").read_text()
+        voters = generator.sample(network.full, network.quorum)
+        await run_with_fault(network, generator, pass_amendment(network, amendment, voters))
+        joiner.is_member = True
+        network.start_nodes([joiner])
+    else:
+        joiner = generator.choice(network.light)
+        faults.erase_disks(network, [joiner])
+        network.start_nodes([joiner])
+    await asyncio.sleep(generator.uniform(0, 1))
+    nodes = generator.choice([[joiner], generator.sample(network.full, network.fault_bound)])
+    await generator.choice(faults.OUTAGES)(network, nodes, faults.choose_duration(network, generator))
+
+
 async def vote_on_recipe(network: Network, generator: Random) -> None:
     """The recipe is for a past or a later round, so the next vote can replace it before it is in force."""
     first_round, text = network.decided_round + generator.randint(0, 8), json.dumps({"id": generator.getrandbits(32)})

@@ -82,8 +82,9 @@ class Record:
         self.settings, self._members = parsed["settings"], parsed["member"]
         self._initial_hashes = parsed["model"].get("initial_fragment_hashes", [parsed["model"]["initial_hash"]])
         self.fragment_count = len(self._initial_hashes)
-        self.nodes = range(len(self._members))
-        self.full = [node for node in self.nodes if self._members[node]["full"]]
+        # The nodes after the founders are light ones, which votes may add in their order.
+        self.nodes = range(len(self.by_kind["topology"][0]["states"]))
+        self.full = [node for node, member in enumerate(self._members) if member["full"]]
         self.quorum = 2 * len(self.full) // 3 + 1
         self.intervals = self._list_intervals()
         self.tallies: Counter[str] = Counter()
@@ -132,17 +133,20 @@ class Record:
     # Rounds
 
     def get_verdict(self, node: int, number: int) -> str | None:
-        return get_verdict(self.documents[number]["decisions"][node]) if number in self.documents else None
+        decisions = self.documents.get(number, {}).get("decisions", [])
+        return get_verdict(decisions[node]) if node < len(decisions) else None
 
     def list_accepted(self, number: int) -> list[int]:
         return [node for node in self.nodes if self.get_verdict(node, number) == "accept"]
 
     def get_weights(self, number: int) -> list[int]:
+        """Return 0 for a lab that is not yet a member in round `number`."""
         weights = [member.get("weight", 1) for member in self._members]
         for agreed_round, amendment in sorted(self.amendments.items()):
+            weights += [member.get("weight", 1) for member in amendment.get("add", []) if agreed_round < number]
             for member in amendment.get("set_member", []) if agreed_round < number else []:
                 weights[member["participant"]] = member["weight"]
-        return weights
+        return weights + [0] * (len(self.nodes) - len(weights))
 
     def get_setting(self, number: int, key: str, default: Any) -> Any:
         value = self.settings.get(key, default)
@@ -338,7 +342,7 @@ class Record:
 
 
 def shows_registration(status: Event) -> bool:
-    return bool(status["current"] and status.get("not_signing_reason", "abstaining").startswith("abstaining"))
+    return bool(status.get("current") and status.get("not_signing_reason", "abstaining").startswith("abstaining"))
 
 
 def shows_deadline(status: Event) -> bool:

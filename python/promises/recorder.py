@@ -40,6 +40,7 @@ PROFILES: dict[str, list[Fault]] = {
     ],
     "resources": [faults.exhaust_descriptors, faults.fail_writes],
     "disks": [faults.erase_minority_disks, faults.restore_minority_snapshots, faults.erase_disks_in_turn],
+    "handovers": [faults.erase_disk_during_handover],
     "departures": [faults.stop_with_delegates, faults.send_departures],
     "models": [faults.crash_before_fragment_write, faults.damage_model_files],
     "long": [faults.outlast_retention, faults.move_outage, faults.drop_minority_connections, faults.restart_in_turn],
@@ -48,6 +49,7 @@ PROFILES: dict[str, list[Fault]] = {
         *(operations.vote_across_another_vote, operations.vote_on_recipe),
         *(operations.roll_back_model, operations.skip_lost_payloads),
     ],
+    "joins": [operations.add_lab],
     "pins": [operations.fetch_pinned_checkpoint],
     "overload": [operations.lengthen_period, *_MAJORITY_RESTARTS, faults.cut_minority, faults.pause_minority],
 }
@@ -66,6 +68,8 @@ class Options:
     seed: int = 1
     full_nodes: int = 7
     light_nodes: int = 3
+    joiners: int = 0
+    """Further light nodes, which are not in the genesis file. The profile `joins` adds them."""
     period: int = 12
     seconds: float = 240
     fragments: int = 1
@@ -113,7 +117,7 @@ async def wait_for_recovery(network: Network) -> bool:
     network.start_nodes(network.nodes)
 
     def has_recovered() -> bool:
-        return all(node.is_signing() and node.status["finalized_round"] >= target for node in network.nodes)
+        return all(node.is_signing() and node.status["finalized_round"] >= target for node in network.list_members())
 
     if await network.wait_until(has_recovered, operations.get_timeout(network)):
         return True
@@ -123,7 +127,7 @@ async def wait_for_recovery(network: Network) -> bool:
 
 
 async def read_final_state(network: Network) -> None:
-    last_round = min(node.status.get("finalized_round", 0) for node in network.nodes)
+    last_round = min(node.status.get("finalized_round", 0) for node in network.list_members())
     pins = {(event["node"], event["round"]) for event in network.events if event["kind"] == "pin"}
     for index, number in pins:
         await network.request_round(network.nodes[index], "model", "models/{}", number)
@@ -169,7 +173,7 @@ async def run_network(network: Network, options: Options, generator: Random) -> 
 
 async def record_history(options: Options) -> list[Event]:
     """Return the events of one run. `options.directory` must not exist, and keeps the nodes' logs."""
-    generator, node_count = Random(options.seed), options.full_nodes + options.light_nodes
+    generator, node_count = Random(options.seed), options.full_nodes + options.light_nodes + options.joiners
     weights = [generator.choice([1, 2, 3, 5, 8]) for _ in range(node_count)]
     if node_count > 5 and generator.random() < 0.5:
         weights[generator.randrange(options.full_nodes)] = 0
@@ -185,6 +189,8 @@ async def record_history(options: Options) -> list[Event]:
         options.parameters,
         options.fragments,
     )
+    for node in network.nodes[node_count - options.joiners :]:
+        node.is_member = False
     try:
         await run_network(network, options, generator)
         events = list(network.events)

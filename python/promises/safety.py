@@ -44,6 +44,10 @@ def check_certificates(record: Record) -> Assertions:
             yield False, f"node {event['node']} {event['path']}: {error}"
         else:
             yield event["body"]["round"] == event["round"], event
+    for event in record.by_kind["handover"]:
+        if record.has_model(event["round"]):
+            signers = {s["signer"] for s in record.documents[event["round"]]["model_certificate"]["signatures"]}
+            record.tallies["models signed by a successor"] += not signers.isdisjoint(event["successors"])
 
 
 def compute_decision_digest(document: Event) -> bytes:
@@ -119,7 +123,12 @@ def check_durability(record: Record) -> Assertions:
             yield body["decided_round"] >= record.decided[node].get_round_before(start), event
             yield body["finalized_round"] >= finalized_round or not body["current"], event
         elif kind in ("round", "origin") and event["round"] <= record.decided[node].get_round_before(start):
-            yield is_ok or "stopping" in record.get_request_states(event), event
+            participant = int(event["path"].split("/")[-1]) if kind == "origin" else 0
+            is_member = record.get_verdict(participant, event["round"]) or event["round"] not in record.documents
+            yield (
+                (is_ok if is_member else event["code"] == 404) or "stopping" in record.get_request_states(event),
+                event,
+            )
             if kind == "round" and is_ok and body["model_hash"]:
                 model_reports[node].add_report(event["round"], event["end"])
             elif kind == "round" and is_ok:
