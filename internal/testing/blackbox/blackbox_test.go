@@ -35,7 +35,8 @@ var (
 	seed            = flag.Uint64("seed", 1, "selects the roster, the stripe count, the faults and the clients' behaviour")
 	faultCount      = flag.Int("faults", 0, "number of faults; every kind occurs before one repeats (default: each kind once)")
 	hasDrawnHolders = flag.Bool("drawn", false, "use a roster that is large enough to draw holders")
-	blockCount      = flag.Int("blocks", 150, "model size in blocks of 64 parameters")
+	blockCount      = flag.Int("blocks", 150, "size of each fragment in blocks of 64 parameters")
+	fragmentCount   = flag.Int("fragments", 1, "number of fragments of the model")
 	binaryPath      string
 )
 

@@ -156,7 +156,7 @@ func (c *checker) buildRounds() {
 			model, round.aggregateRoot = c.rounds[rollback.Round].model, zeroHash
 		} else if model != nil {
 			var results [][]byte
-			model, results = model.applyRound(current, updates, countedCount)
+			model, results = model.applyRound(current, e.round, updates, countedCount)
 			round.aggregateRoot = current.computeAggregateRoot(e.round, results)
 		}
 		statement, next := c.encodeStatement(e.round, round.roundDocument, current)

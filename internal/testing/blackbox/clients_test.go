@@ -125,7 +125,7 @@ func (w *workload) sendRequestTo(target *endpoint, path string, id updateID) exc
 	if response, err := httpClient.Do(request); err == nil {
 		if body, err = io.ReadAll(response.Body); err == nil {
 			if e.statusCode = response.StatusCode; path == modelPath && e.statusCode == http.StatusOK {
-				body = []byte(hashFields(body[max(len(body)-256**blockCount, 0):]))
+				body = []byte(hashFields(body[max(len(body)-256**blockCount**fragmentCount, 0):]))
 			}
 			e.body = unique.Make(string(body)).Value()
 		}

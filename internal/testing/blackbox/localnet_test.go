@@ -17,7 +17,7 @@ func startLocalnet(w *workload, directory, scenario string) string {
 	scenarioPath, runDirectory := filepath.Join(directory, "scenario.toml"), filepath.Join(directory, "run")
 	mustSucceed(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
 	launcher := startProcess(t, filepath.Join(directory, "localnet.log"),
-		"localnet", "--scenario", scenarioPath, "--rounds", "0", "--directory", runDirectory)
+		"localnet", "--scenario", scenarioPath, "--setting", fmt.Sprint("fragment_count=", *fragmentCount), "--rounds", "0", "--directory", runDirectory)
 	t.Cleanup(func() { launcher.stopProcess(syscall.SIGTERM) })
 	var endpoints []endpoint
 	w.waitUntil("localnet to write nodes.json", func() bool {
@@ -87,7 +87,7 @@ model = {trainer = "external", file = "model.safetensors"}
 adversary = [{kind = "equivocate", nodes = "5", rounds = "1-"}, {kind = "equivocate_after_accept", nodes = "6", rounds = "1-"}]
 `
 
-// TestBansEscalateUntilUnban follows a lab that equivocates whenever it can: it gets 4 rounds, then 32, which a vote ends, then 4.
+// TestBansEscalateUntilUnban follows a lab that equivocates whenever it can: it gets 4 rounds per fragment, then 32, which a vote ends, then 4.
 func TestBansEscalateUntilUnban(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
@@ -104,10 +104,10 @@ func TestBansEscalateUntilUnban(t *testing.T) {
 			return count == 0
 		})
 	}
-	waitForEntries("banned", 4+5)
+	waitForEntries("banned", 4**fragmentCount+5)
 	(&network{workload: w, directory: directory}).approveChange([]int{0, 1, 2, 3}, "--unban=5")
 	waitForEntries("equivocation", 3)
-	if c := verifyRecord(t, stopClients(), runDirectory); len(c.rounds) > 4+32 {
+	if c := verifyRecord(t, stopClients(), runDirectory); len(c.rounds) > (4+32)**fragmentCount {
 		t.Errorf("the third punishment took %d rounds, so the vote did not end the second ban", len(c.rounds)-1)
 	}
 }

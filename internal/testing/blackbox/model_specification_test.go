@@ -7,11 +7,11 @@ import (
 	"slices"
 )
 
-// modelState is immutable.
+// modelState is immutable. The model is one tensor, so each fragment is a range of 64 * blockCount parameters.
 type modelState struct{ weights, momenta []float32 }
 
 func newInitialModel() *modelState {
-	m := &modelState{momenta: make([]float32, 64**blockCount)}
+	m := &modelState{momenta: make([]float32, 64**blockCount**fragmentCount)}
 	for index := range m.momenta {
 		m.weights = append(m.weights, float32(index%201-100)/1024)
 	}
@@ -19,8 +19,22 @@ func newInitialModel() *modelState {
 }
 
 func (m *modelState) computeHash() hexBytes {
-	checkpoint := encodeFields(binary.LittleEndian, "JHMS", uint32(2), uint64(len(m.weights)), [48]byte{}, m.weights, m.momenta)
-	return computeBlobRoot([]byte("jinhollow/checkpoint/v2"), checkpoint)
+	var hashes hexBytes
+	for index := range *fragmentCount {
+		fragment := m.getFragment(index)
+		checkpoint := encodeFields(binary.LittleEndian, "JHMS", uint32(2), uint64(len(fragment.weights)), [48]byte{}, fragment.weights, fragment.momenta)
+		hashes += computeBlobRoot([]byte("jinhollow/checkpoint/v2"), checkpoint)
+	}
+	if *fragmentCount == 1 {
+		return hashes
+	}
+	return hashFields("jinhollow/fragments/v1", hashes)
+}
+
+// getFragment shares its values with m.
+func (m *modelState) getFragment(index int) modelState {
+	size := 64 * *blockCount
+	return modelState{m.weights[index*size:][:size], m.momenta[index*size:][:size]}
 }
 
 // aggregator holds the accepted pieces of one stripe.
@@ -195,9 +209,10 @@ func (c config) stepParameter(weight, momentum *float32, gradient float32) {
 }
 
 // applyRound returns the next model and the result of each stripe.
-func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (next *modelState, results [][]byte) {
+func (m *modelState) applyRound(c config, round int, updates []updateID, activeCount int) (next *modelState, results [][]byte) {
 	stripeCount := c.Settings.Stripes
 	next = &modelState{slices.Clone(m.weights), slices.Clone(m.momenta)}
+	fragment := next.getFragment(round % *fragmentCount)
 	piecesByStripe := make([][]piece, stripeCount)
 	for _, id := range updates {
 		for stripe, p := range id.generatePieces(stripeCount) {
@@ -228,7 +243,7 @@ func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (
 			unit := float32(float64(decodeScale(b.code)*gain) / (1 << 47))
 			for offset, level := range b.levels {
 				parameter := 64*(index*stripeCount+stripe) + offset
-				c.stepParameter(&next.weights[parameter], &next.momenta[parameter], float32(float32(level)*unit))
+				c.stepParameter(&fragment.weights[parameter], &fragment.momenta[parameter], float32(float32(level)*unit))
 			}
 		}
 	}

@@ -117,6 +117,7 @@ func startNetwork(w *workload, directory string, fullCount, lightCount int, sett
 	joiner := fullCount + lightCount
 	genesisArguments := []string{
 		"genesis", "create", "--model", "model.safetensors", "--set=audit.behavior_checks=false", "--set=ban_rounds=2",
+		fmt.Sprint("--set=fragment_count=", *fragmentCount), "--set=update_bits=3", "--set=result_bits=4",
 	}
 	for _, setting := range settings {
 		genesisArguments = append(genesisArguments, "--set="+setting)

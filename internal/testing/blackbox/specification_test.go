@@ -213,7 +213,7 @@ func (b ban) escalate(round, maxLength int) ban {
 	if round-b.lastRound > maxLength {
 		length = 0
 	}
-	return ban{round, round + min(max(4, 8*length), maxLength)}
+	return ban{round, round + min(max(4**fragmentCount, 8*length), maxLength)}
 }
 
 func (c config) computeBansDigest(bans map[int]ban) hexBytes {
