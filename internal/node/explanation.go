@@ -31,7 +31,11 @@ const (
 // storeExplanations keeps what the DAG of a finished round says about each update. The records are
 // informational, so a failure to write them is only logged.
 func (n *Node) storeExplanations(round uint64, finished *consensus.Round) {
+	done := make(chan struct{})
+	n.explanationWrites.Store(round, done)
 	n.goroutines.Go(func() {
+		defer n.explanationWrites.CompareAndDelete(round, done)
+		defer close(done)
 		if err := explain.StoreRound(n.options.FS, round, explain.EncodeRound(finished.ExplainAll())); err != nil {
 			n.logger.Warn("store the explanation records", "round", round, "error", err)
 		}
@@ -89,6 +93,13 @@ func (n *Node) findOwnExplanation(ctx context.Context, from resource.Sender, rou
 	})
 	if record != nil || err != nil {
 		return record, err
+	}
+	if done, isPending := n.explanationWrites.Load(round); isPending {
+		select {
+		case <-done.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	if record, err = explain.LoadRecord(n.options.FS, round, participant); err != nil {
 		n.logger.Warn("read the explanation records", "round", round, "error", err)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -57,6 +59,35 @@ func TestEmptyRecordsOfReplacedDisksHideNoRefusal(t *testing.T) {
 			if report := nodetest.Must(light.Explain(w.Context, 1, 4)); len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_small" {
 				t.Fatalf("the report is %q, expected norm_too_small", report.Summary)
 			}
+		}
+	})
+}
+
+// slowExplanationsFS delays each write of a round's explanation records by 2 s.
+type slowExplanationsFS struct{ store.FS }
+
+func (f slowExplanationsFS) MkdirAll(name string) error {
+	if name == "explanations" {
+		time.Sleep(2 * time.Second)
+	}
+	return f.FS.MkdirAll(name)
+}
+
+// See journal/bugs/bug-explanation-absent-during-its-write.md.
+func TestExplanationIsAvailableWhileItIsWritten(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) { options.FS = slowExplanationsFS{options.FS} })
+		}
+		w.WaitUntilAllSign()
+		for round := uint64(1); round <= 2; round++ {
+			for _, lab := range w.Labs {
+				lab.MustPublish(round)
+			}
+			w.WaitForRound(round)
+		}
+		if report := nodetest.Must(w.Labs[0].Explain(w.Context, 1, 1)); len(report.Endorsers) < 3 {
+			t.Errorf("the report is %q, expected at least 3 endorsers", report.Summary)
 		}
 	})
 }

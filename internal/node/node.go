@@ -46,6 +46,8 @@ type Node struct {
 	anomalyCache      anomalyCache
 	silentRoundCounts atomic.Pointer[silentRoundCounts]
 	isDraining        atomic.Bool
+	// explanationWrites maps a round whose records storeExplanations is writing to a channel that it then closes.
+	explanationWrites sync.Map
 	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
 	lastLoopTime atomic.Int64
 }
