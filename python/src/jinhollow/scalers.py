@@ -1,6 +1,7 @@
 """Observes GradScaler, which calls neither an optimizer's step nor its hooks while the gradients overflow."""
 
 import functools
+import threading
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable
@@ -12,13 +13,15 @@ from torch.utils.hooks import RemovableHandle
 
 _Hook = Callable[[GradScaler, Optimizer], None]
 _hooks: weakref.WeakKeyDictionary[Optimizer, OrderedDict[int, _Hook]] = weakref.WeakKeyDictionary()
+_wrap_lock = threading.Lock()
 # A scaler finds its scale within a few skipped steps. If it gets this small, the overflow is in the forward pass.
 _MIN_SCALE = 2.0**-16
 
 
 def register_scaler_hook(optimizer: Optimizer, hook: _Hook) -> RemovableHandle:
     """Call `hook` after each GradScaler.step of `optimizer`."""
-    _wrap_scaler_step()
+    with _wrap_lock:  # functools.cache lets two threads make the first call.
+        _wrap_scaler_step()
     hooks = _hooks.setdefault(optimizer, OrderedDict())
     handle = RemovableHandle(hooks)
     hooks[handle.id] = hook
