@@ -41,6 +41,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [event-loop-cost](event-loop-cost.md) | The cost of the event loop |
 | [signature-checks](signature-checks.md) | Signature checks in vector lanes |
 | [currency](currency.md) | Knowing that a node is current |
+| [slow-or-stalled](slow-or-stalled.md) | A slow round is not a stalled one |
 
 ## Moving updates
 
@@ -63,6 +64,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [hash-and-cipher-work](hash-and-cipher-work.md) | Hashing and decrypting payloads |
 | [homomorphic-commitment](homomorphic-commitment.md) | Can a homomorphic commitment replace replicated aggregation? |
 | [data-plane-review](data-plane-review.md) | Review of the data plane of protocol version 3 |
+| [wasted-bytes](wasted-bytes.md) | Bytes beyond the plan |
 
 ## Training and poison
 
@@ -80,6 +82,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [audit-defenses](audit-defenses.md) | Behavior checks |
 | [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
 | [reuse-and-inversion](reuse-and-inversion.md) | Reuse and inversion |
+| [allowances](allowances.md) | Allowances for other data |
 
 ## Large models
 
@@ -114,6 +117,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [api-tokens](api-tokens.md) | Three API tokens |
 | [status-page](status-page.md) | The status page |
 | [packaging](packaging.md) | One package, and one job for a node and its trainer |
+| [model-handover](model-handover.md) | The model of a round belongs to the session that its decision names |
 
 ## PyTorch client
 
@@ -153,3 +157,6 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [sync-floor](sync-floor.md) | Sync time against its floor, after the exact audit |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of a round on 600 real nodes at true size |
 | [wide-area](wide-area.md) | Confirming on separate machines |
+| [matrices-0.5.0](matrices-0.5.0.md) | The matrices of release 0.5.0 |
+| [tail-with-faulty-holders](tail-with-faulty-holders.md) | The vote and the aggregation do not cause the slow rounds with faulty holders |
+| [training-0.4.0](training-0.4.0.md) | Training with releases 0.3.0 and 0.4.0 |
