@@ -456,7 +456,7 @@ def check_model_inputs(record: Record) -> Assertions:
 def compare_mean(record: Record, number: int, mean: list[float]) -> Assertions:
     weights, updates, expected = record.get_weights(number), {}, [0.0] * len(mean)
     for node in record.nodes:
-        if attempts := record.attempts.get((node, number)):
+        if weights[node] and (attempts := record.attempts.get((node, number))):
             name = record.queued.get((node, number), attempts[0])["name"]
             values = decode_values(name, record.genesis["parameter_count"], len(mean))
             updates[node] = quantize_values(values, record.settings["update_bits"])
