@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -62,4 +63,26 @@ func TestModelIsTimelyInDeliverySeed45(t *testing.T) {
 	if _, err := drawDeliveryScenario(45).check(t.Context(), nil); err != nil {
 		t.Error(err)
 	}
+}
+
+// expectDeliveryFailure runs a seed of journal/bugs/bug-late-holder-failure-exceeds-grace.md.
+func expectDeliveryFailure(t *testing.T, seed uint64, failurePattern string) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	t.Parallel()
+	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) {
+		if _, err := drawDeliveryScenario(seed).check(t.Context(), nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
+	expectDeliveryFailure(t, 48000022, `round 1 loses the timely updates`)
+}
+
+// The full nodes' uplinks carry one aggregate per light node in 28 s.
+func TestModelIsTimelyAboveTheUplinkFloor(t *testing.T) {
+	expectDeliveryFailure(t, 48000044, `held no model 1m0s after the deadline`)
 }
