@@ -282,6 +282,11 @@ class Record:
     def get_request_states(self, event: Event) -> set[str]:
         return self.get_states(event["node"], event["start"], event["end"])
 
+    def is_stopping(self, request: Event) -> bool:
+        """Return whether `request` overlaps a clean stop of its node. Without a quorum, its state does not show that."""
+        stops = (stop for stop in self.by_kind["stop"] if stop["node"] == request["node"])
+        return any(stop["start"] <= request["end"] and request["start"] <= stop["end"] for stop in stops)
+
     def is_connected(self, node: int, start: float, end: float) -> bool:
         return self.get_states(node, start, end) == {"connected"}
 

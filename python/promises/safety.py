@@ -126,7 +126,7 @@ def check_durability(record: Record) -> Assertions:
             participant = int(event["path"].split("/")[-1]) if kind == "origin" else 0
             is_member = record.get_verdict(participant, event["round"]) or event["round"] not in record.documents
             yield (
-                (is_ok if is_member else event["code"] == 404) or "stopping" in record.get_request_states(event),
+                (is_ok if is_member else event["code"] == 404) or record.is_stopping(event),
                 event,
             )
             if kind == "round" and is_ok and body["model_hash"]:
@@ -139,8 +139,7 @@ def check_durability(record: Record) -> Assertions:
             and is_retained(record, event)
         ):
             is_pruned_aggregate = kind == "contributions" and event["code"] == 410
-            is_stopping = "stopping" in record.get_request_states(event)
-            yield is_ok or is_pruned_aggregate or is_stopping or is_repairing(record, event), event
+            yield is_ok or is_pruned_aggregate or record.is_stopping(event) or is_repairing(record, event), event
 
 
 def is_repairing(record: Record, request: Event) -> bool:
@@ -419,7 +418,7 @@ def check_recipes(record: Record) -> Assertions:
         node, text = event["node"], record.get_voted_recipe(event["round"])
         if event["code"] and event["round"] <= record.finalized[node].get_round_before(event["start"]):
             record.tallies["compared recipes"] += text is not None
-            is_excused = record.is_restoring(node, event["end"]) or "stopping" in record.get_request_states(event)
+            is_excused = record.is_restoring(node, event["end"]) or record.is_stopping(event)
             yield event["body"].get("text") == text or (event["code"] != 200 and is_excused), event
 
 

@@ -136,3 +136,11 @@ def test_damage_excuses_a_404_only_of_its_rounds_and_until_the_node_is_current(
     request = build_request("model", LAB, 99, {}, code=404, round=5, is_current=is_current)
     damage = {"kind": "model_damage", "end": 90, "node": LAB, "files": [file_name]}
     assert is_repairing(build_record(damage, build_status(LAB, 95, current=was_current), request), request) == expected
+
+
+@pytest.mark.parametrize(
+    ("node", "time", "expected"), [(LAB, 31, True), (LAB, 29, False), (LAB, 33, False), (0, 31, False)]
+)
+def test_stop_excuses_only_the_requests_to_its_node_meanwhile(node: int, time: float, expected: bool) -> None:
+    record = build_record(build_topology(30, 1, 2), {"kind": "stop", "start": 30, "end": 32, "node": LAB})
+    assert record.is_stopping(build_request("model", node, time, {}, code=503)) == expected
