@@ -61,6 +61,51 @@ Not covered: more than 16 full nodes, models above 192,000 parameters, several h
 checks, key replacement, origin documents, and the 99% acceptance target, which is only counted. A seed fixes the faults but
 not the timing.
 
+## Check of 0.5.0
+
+Model-run, by an author who wrote none of the product, on `e4313a2b`, after which no product code was to change. All runs used 14 cores of a shared machine, with node data on disk. No failed run was repeated for a pass.
+
+| Check | Seeds | Fragments | Runs | Rounds | Faults | Requests | Product failures |
+|---|---|---|---|---|---|---|---|
+| `python/promises`, 16 profiles, 135 s of faults each | 4801-4834 | 1 | 17 | 446 | 158 | 243,555 | 0 |
+| | | 2 to 4 | 17 | 507 | 163 | 256,831 | 0 |
+| `blackbox -faults 14` | 4900, 4903 | 1 | 8 | 280 | 56, and those of `TestLocalnet` | 123,933 | 0 |
+| | 4901; 4902 with `-drawn` | 3 | 6 | 263 | The same | 137,624 | 0 |
+| All fault and Byzantine scenarios | Their own | Their own | 35 | 221 | 30, and the adversaries | | 0 |
+| All Byzantine scenarios and 6 of the faults | 4850 | 3 | 21 | 144 | 21, and the adversaries | | 0 |
+
+The Python runs accepted 8,295 updates. Each of the 454 others has a documented excuse: 322 a fault of the lab's own node, 108 a publish after the advice, and 24 a replay. The slowest model took 10.2 s from
+its deadline or a reconnection. The scenarios accepted all 4,597 timely honest updates.
+
+| Simulated, from seed 48000001 | Seeds | Failed |
+|---|---|---|
+| `TestSeeds` | 1,200 | 0 |
+| `TestScenarioSeeds`, with 13,464 timely updates | 300 | 0 |
+| Absences, lying receivers, bridges, parameters, saturation, event floods, slow uplinks | 40, 30, 20, 20, 6, 2, 2 | 0 |
+| `TestDeliverySeeds` | 120 | **11** |
+
+| Failure | Verdict |
+|---|---|
+| 11 delivery seeds have a model 65 to 116 s after the deadline, 8 of them above the floor for uplinks. Two of those also lose timely updates | **[Open](bugs/bug-late-holder-failure-exceeds-grace.md).** The two lose the same updates on `7d46e877` |
+| The checker crashed on both `joins` runs, seeds 4804 and 4821 | Its own defect: it divided by the weight that a joiner had before its first round |
+| Seed 4834: a node answered 503 for a model that it had reported | A false alarm. All nodes were stopping, for which 503 is documented, and the checker recognized a stop only beside a quorum |
+
+All 34 stored records pass the corrected checker. Nobody else has reviewed the two corrections.
+
+| New coverage | Shown to fail with |
+|---|---|
+| Profile `handovers`: a further full node loses its disk while f abstain. A successor signed 4 models in the runs above | `7d46e877`, which stalls at the fourth fault with 4M parameters. With 16,384 the model was always signed before the fault |
+| Profile `joins` | No mutant was tried |
+| `TestAbsenceSeeds` | The withdrawal by the announcing session only: 4 of 40 seeds |
+| 180 simulated scenarios, not kept: a joiner fails up to three times around its absence, mostly beside f failing or Byzantine full nodes. All pass | No second registration: 14 of 20 |
+| `test_promise_excuses.py` | Each of six widened excuses |
+| `blackbox -fragments`, which recomputes such models bit for bit | Its usual falsified records |
+
+On `0b9c119b`, 260 simulated scenarios, not kept, combined advised publishes with slow disks, slow uplinks and one fault. Four failed, all with a fiftieth of the declared uplink on every full node.
+Three had a late model. One gave an honest lab a backoff, also without its fault: 1 of 16 seeds of that network do, and none on `7d46e877`.
+
+Not covered: Byzantine members and added full nodes in `python/promises`, its profile `long`, absences on real processes, which need a checkpoint of over 125 MB, and updates of 1 or 2 bits in `blackbox`.
+
 ## Check of protocol version 3
 
 A separate client and checker in Python, not kept in the repository, whose author wrote none of the product and none of the fixes. They were written from the docs.

@@ -15,8 +15,8 @@ for 6 to 9 s. The round then has 4 of 30 timely updates `rejected` on seed 48000
 | The labs publish when the advice ends | 0 | 0 |
 | `straggler_timeout = "30s"` | 0 | 0 |
 
-**Cause,** inferred from the times and not traced to a message. The substitutes start after the closing, and on seed 48000022 the last one still audits when the grace period ends, 44 s after the deadline.
-Nodes [fetch spare pieces in advance](bug-substitution-exceeds-grace.md) only if they estimate that download at over four fifths of the grace period. Here it takes about 30 s at the declared rate, and longer in fact.
+**Cause.** On seed 48000022 the last holder still audits when the grace period ends, 44 s after the deadline. The substitutes' download takes about 30 s at the declared rate, which is near the threshold
+for [fetching spare pieces in advance](bug-substitution-exceeds-grace.md). Whether they did, and why the longer timeout helps, was not traced.
 
 **The model is late too.** It follows the deadline by 65 to 116 s on 11 of the 120 seeds. Three of them are below the [floor for uplinks](bug-late-model-behind-slow-full-nodes.md), at which one result for each light node takes 60 s.
 On the other eight that takes only 28 to 57 s. The floor counts neither the full nodes' own copies nor the grace period, which can use 45 s of the 60. So that floor is necessary, and not sufficient.
