@@ -138,3 +138,30 @@ The first cause is a property of these hosts too: three nodes share each, and ot
 
 **Question for separate machines.** Release 0.4.0 quoted 13.2 s for the ordinary day with sizes and links divided by 16, from one round of code before that release. What does 0.5.0 take under the same scaling, beside
 0.4.0 on the same hosts? One machine cannot answer that: 600 nodes saturate its 32 cores with updates of 4 kB. The smallest cluster has eight nodes on each of 75 hosts of 8 cores, as before.
+
+**The two releases are equally fast there.** Four runs took turns on the same hosts, with `--scale 16 --setting round_period=54s` and `GOMAXPROCS=2`. Each accepted all 561 timely updates, violated no promise, and certified the same model.
+Only the runs of 0.5.0 had `--sample`, which costs CPU time. Bytes are multiplied by 16.
+
+| Run | Sync time | Received: median; most | CPU per node | Share of the busy time that other tenants took: median; worst host |
+|---|---|---|---|---|
+| 0.5.0 | 13.6 s | 1.29; 1.58 GB | 7.5 s | 23; 71% |
+| 0.4.0 | 14.9 s | 1.07; 1.51 GB | 6.2 s | 27; 77% |
+| 0.5.0 | 14.7 s | 1.30; 1.65 GB | 7.5 s | 31; 72% |
+| 0.4.0 | 13.3 s | 0.93; 1.32 GB | 5.4 s | 31; 74% |
+
+The limit is 4.2 s, as above, because these hosts carry the scaled links' full rate. So the round takes 3.2 to 3.5 times its limit, and the simulated gain from 9.6 to 7.8 s does not show.
+
+| Step of the first run; 561 nodes | 50% | 90% | Last | Second run: 50%; last | Cores | Download; upload | In fsync | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|---|
+| Closing | 1.0 | 1.0 | 1.5 | 1.9; 2.5 | 0.35 | 94; 99% | 2% | 5% | A quorum's deadlines |
+| Pieces audited | 8.9 | 9.4 | 10.6 | 10.5; 12.5 | 0.41 | 81; 79% | 7% | 12% | Chunks: **1.7 times the planned 0.75 GB** |
+| Cut | 9.5 | 9.6 | 11.3 | 11.3; 12.3 | 0.39 | 15; 24% | 1% | 52% | The last endorsements |
+| Results attested | 10.0 | 10.5 | 12.7 | 11.8; 13.9 | 0.79 | 15; 21% | 1% | 21% | Mostly nothing |
+| Decision | 12.0 | 12.0 | 12.9 | 13.6; 14.2 | | | | | Votes: 2.5 s after the cut, against 1.2 s in the round without updates |
+| Table and results held | 13.1 | 13.2 | 13.9 | 14.1; 14.6 | 0.29 | 13; 13% | 0% | 65% | **The last attestations** |
+| Model | 13.5 | 13.5 | 13.9 | 14.5; 14.7 | 0.30 | 4; 1% | 2% | 69% | A quorum's signatures |
+
+From its own publish, a lab had the model after 16.1 s, and the slowest 1% after 17.1 s. In the first run, the last five nodes of the cut, the attestations and the decision all ran on one host, which lost 62% of its CPU time.
+
+**What stands in the way** is the same as at true size. The links are busy for 8 s, with 20 to 40% more bytes than under 0.4.0. Probably the substitutes that follow measured speeds start for holders whose hosts only stall briefly; that was not traced.
+The other 4 s are the vote and the attestations of the slowest hosts. [The attempts to save those bytes](wasted-bytes.md) gained 2 to 7% in the simulator.

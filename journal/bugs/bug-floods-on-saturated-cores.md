@@ -1,6 +1,6 @@
 # Floods on saturated cores cost updates and time
 
-Status: open for the time of a round under `fork_bomb`, `frame` and `event_flood`
+Status: open for the time of a round under `fork_bomb`, `frame`, `event_flood` and `repeat_messages`
 
 - **Found by:** the runs of [every adversary](../every-adversary.md#150-real-processes) on 150 real processes.
 - **How it shows:** 150 real full nodes ran on 8 cores of a shared machine, with `--scale 64` and the [rules for saturated CPUs](bug-saturated-cpus-empty-a-round.md).
@@ -134,3 +134,9 @@ The wait for the first verdicts no longer lets a node follow a bomb, and an over
 Nine rounds of 150 real nodes under `fork_bomb` took 38 to 42 s, and three under `frame` 50 to 55 s, without a lost update.
 
 **Open.** None of those runs met a host as slow as those on which the earlier code broke promise 4, and `frame` has only 5 s of margin. The target of 30 s is missed.
+
+## Release 0.5.0 beside 0.4.0
+
+[Three alternating runs](../../docs/performance.md#floods) show no general gain. One run of `repeat_messages` broke promise 4: 60 s after the deadline, seven nodes had no model and one had no decision.
+Its three runs took 56 to 60 s, where a development build had taken 29 to 38 s on another day. That difference is not traced. `frame` is slower than in 0.4.0 in every run.
+The CPUs waited 7, 19 and 2 s for the host in the runs of 0.5.0, and 151, 30 and 81 s in those of 0.4.0. The run with 151 s has seven of the eight updates that 0.4.0 lost, and both of its violations.
