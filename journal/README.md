@@ -160,3 +160,4 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [matrices-0.5.0](matrices-0.5.0.md) | The matrices of release 0.5.0 |
 | [tail-with-faulty-holders](tail-with-faulty-holders.md) | The vote and the aggregation do not cause the slow rounds with faulty holders |
 | [training-0.4.0](training-0.4.0.md) | Training with releases 0.3.0 and 0.4.0 |
+| [measurements-0.4.0](measurements-0.4.0.md) | Measurements of release 0.4.0 |

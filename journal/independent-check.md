@@ -422,3 +422,10 @@ The first form of the `ban` check failed on localnet's `equivocate` adversary, w
 In the third row, 9,003 of 9,040 valid updates that got 202 were accepted (99.6%), those of labs that were then killed or cut off included.
 In the final check it was 2,891 of 2,908 (99.4%). On that commit the tests of the findings also passed, and the default run took 42 s on 2 cores.
 Before `1e519e1`, seed 1 failed the `refusal` check: that is the first finding.
+
+### Large seeds and old reproducers
+
+Of the fault plans 5001 to 5009 at 600 full nodes, six passed, [one failed](bugs/bug-delayed-gossip-suspends-an-honest-node.md), and two were stopped unfinished. The adversary script finished 62 of its 64 cases, without a lost update.
+
+The black-box reproducers of the bugs that 0.4.0 had fixed ran once: 102 of 116 passed, and none showed a regression. Seven are void by design: six expect the client to guess where it now raises an error, and one expects an
+oversized update to be refused instead of clipped. Seven use formats or behaviour that have changed, among them both for conflicting notes. The 11 with a faulty member had to offer protocol version 5 first.

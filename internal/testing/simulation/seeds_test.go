@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -102,6 +103,19 @@ func TestVotingBoundHoldsAfterAnUnsentCut(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
+}
+
+// See journal/bugs/bug-delayed-gossip-suspends-an-honest-node.md.
+func TestDelayedGossipSuspendsNoHonestNode(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, `takes honest node \d+ for faulty: it is suspended`, func(t *testing.T) {
+		const seed = 5005
+		plan := NewPlan(seed, 600)
+		plan.FragmentCount, _ = drawFragmentSettings(seed)
+		if result := Run(plan, nil); result.Violation != nil {
+			t.Error(result.Violation)
+		}
+	})
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
