@@ -116,7 +116,7 @@ func (a Activity) AdmitJoining(config *genesis.Config) Activity {
 // ApplyTable returns the Activity of a round that starts with a, and that config governs and table decides. Its
 // weights and Thresholds depend only on which updates table accepts, because the aggregate starts before the decision.
 func (a Activity) ApplyTable(config *genesis.Config, table Table) Activity {
-	if !config.Settings.Has(genesis.RuleActivity) || !config.AcceptsUpdates() {
+	if !config.Settings.Has(genesis.RuleActivity) || config.Settings.State != genesis.Running {
 		return a
 	}
 	a = a.edit(config, func(lab *LabActivity) {

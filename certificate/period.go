@@ -56,7 +56,7 @@ func (c RoundContext) computeNextPeriodState(table Table, activity Activity, nex
 	_, acceptedWeight := activity.CountEntries(c.Config, table, Accept)
 	state := c.PeriodState
 	// After an overloaded round the labs may still be downloading its model, so they are missing and not rejected.
-	isBelowHalf := c.Config.AcceptsUpdates() && acceptedWeight < activity.Thresholds(c.Config).FullStepWeight()
+	isBelowHalf := c.Config.Settings.State == genesis.Running && acceptedWeight < activity.Thresholds(c.Config).FullStepWeight()
 	switch {
 	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
 		return PeriodState{}

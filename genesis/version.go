@@ -6,7 +6,7 @@ import (
 )
 
 // ProtocolVersion is the newest version of the protocol, and the only one under which this release trains.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 // Rule is a change of the protocol. Its value is the first protocol version that has it.
 type Rule int

@@ -6,7 +6,7 @@ package_directory=$PWD/internal/testing/compatibility
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-for release in 1:64d0f80 2:5a2b924 3:dfec6be 4:f8fa8f6; do
+for release in 1:64d0f80 2:5a2b924 3:dfec6be 4:f8fa8f6 5:cb0fefb; do
   version=${release%:*} commit=${release#*:}
   test_directory=$work_directory/$commit/internal/compatibility
   mkdir -p "$test_directory"

@@ -127,7 +127,7 @@ func TestNetworkGivesAdvertisedAddress(t *testing.T) {
 func TestAlertsNameBanConflictAndUpgrade(t *testing.T) {
 	status := Status{Conflict: "round 7 has two certificates", BannedThroughRound: 12, NotSigningReason: "banned"}
 	alerts, _ := json.Marshal(listAlerts(status, &genesis.Config{Settings: genesis.Settings{ProtocolVersion: 1, State: genesis.Paused}}))
-	for _, expected := range []string{"round 7 has two certificates", "banned through round 12", "votes for protocol version 5"} {
+	for _, expected := range []string{"round 7 has two certificates", "banned through round 12", "votes for protocol version 6"} {
 		if !strings.Contains(string(alerts), expected) {
 			t.Errorf("alerts %s lack %q", alerts, expected)
 		}

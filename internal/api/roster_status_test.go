@@ -93,7 +93,7 @@ func TestRollbackToFormatVersion1IsReported(t *testing.T) {
 		w.StartAll()
 		w.WaitForRound(1)
 		lab, rollback := w.Labs[4], formatRollback(1, w.Labs[0].GetStatus().ModelHash)
-		approveAmendment(w, "[settings]\nprotocol_version = 5\n")
+		approveAmendment(w, "[settings]\nprotocol_version = 6\n")
 		w.WaitForRound(2)
 		// In round 3 a skip would also change the model hash.
 		if _, err := w.Labs[0].Propose(w.Context, rollback); !errors.Is(err, node.ErrInvalidChange) {

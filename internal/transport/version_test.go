@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ func TestBothEndsReportAnotherProtocolVersion(t *testing.T) {
 		}
 	}
 	acceptor.Close()
-	if count := strings.Count(log.String(), "peer_version=4 version=5"); count != 1 {
+	if count := strings.Count(log.String(), fmt.Sprintf("peer_version=%d version=%d", genesis.ProtocolVersion-1, genesis.ProtocolVersion)); count != 1 {
 		t.Errorf("the acceptor logged %d warnings, expected 1:\n%s", count, &log)
 	}
 }

@@ -17,7 +17,7 @@ from jinhollow_verify.encoding import (
     require,
 )
 
-_FORMAT_VERSIONS = {1: 1, 2: 2, 3: 2, 4: 2, 5: 3}
+_FORMAT_VERSIONS = {1: 1, 2: 2, 3: 2, 4: 2, 5: 3, 6: 3}
 """The version of the decision statement's layout, by protocol version."""
 
 
