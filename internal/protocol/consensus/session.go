@@ -103,7 +103,8 @@ func (o *outbox) listDueRegistrations(isDeadline, isCut bool) (due []certificate
 		if !isCut && lab.greatest[0].NamesSession() && !o.schedule.returned.Has(labSlot) {
 			continue
 		}
-		if o.graph.MayCarry(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut) {
+		isNew := o.graph.MayReplace(&o.followedView.Vector, lab.greatest[0], isDeadlineOrCut)
+		if isNew && o.graph.MayCarry(o.getOwnTip(), lab.greatest[0], isDeadlineOrCut) {
 			due, isDue = append(due, lab.greatest[0]), isDue || o.checkOrArmTimer(lab.copyAt)
 		}
 	}

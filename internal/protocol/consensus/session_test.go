@@ -109,3 +109,26 @@ func TestNewProcessWithdrawsAnAbsenceWithItsSecondRegistration(t *testing.T) {
 		}
 	}
 }
+
+// Node 0 has carried the departure, and follows an event with the absence. A session may replace only the latter.
+func TestRegistrationThatMayNotFollowTheSelfParentWaitsForTheDeadline(t *testing.T) {
+	for _, first := range []certificate.Registration{certificate.NewDeparture(4, 1), {Participant: 4, Round: 1, Session: 9}} {
+		c := newCluster(t, 5, 4, nil)
+		c.isLinked = func(int, int) bool { return false }
+		for node, registration := range []certificate.Registration{first, certificate.NewAbsence(4, 1)} {
+			if err := c.nodes[node].AddRegistration(c.Now(), registration.Sign(c.Config.NetworkID, c.Keys[4])); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.runUntil(10 * time.Second)
+		c.isLinked = func(int, int) bool { return true }
+		c.runUntil(20 * time.Second)
+		c.register(0, 4, 2)
+		c.register(0, 4, 3)
+		c.runUntil(30 * time.Second)
+		c.restart(0, c.nodes[0].records)
+		if session := c.runToDecision(testPeriod + time.Minute).Sessions.Get(4); session != 97 {
+			t.Errorf("after %+v the decision names the session %d, expected 97", first, session)
+		}
+	}
+}

@@ -176,7 +176,7 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 func (g *Graph) checkNovelty(c *candidate, selfParent *Event) error {
 	isDeadlineOrCut := c.flags&flagDeadline != 0 && selfParent.GetDeadlineEvent() == nil || c.flags&flagWitness != 0 && selfParent.GetLayerCount() == 0
 	for _, registration := range c.Registrations {
-		if !g.MayCarry(&g.view.Vector, registration, isDeadlineOrCut) {
+		if !g.MayCarry(selfParent, registration, isDeadlineOrCut) {
 			return fmt.Errorf("the registration of participant %d may not follow that of the self-parent", registration.Participant)
 		}
 	}

@@ -16,9 +16,15 @@ func (g *Graph) FindRegistration(view *lattice.Vector, participant genesis.Parti
 	return certificate.Registration{}, false
 }
 
-// MayCarry reports whether an event may add registration to view. Only a deadline event or a cut replaces a lesser
-// one, unless a session replaces the least absence. That bounds those of a chain to four per participant.
-func (g *Graph) MayCarry(view *lattice.Vector, registration certificate.Registration, isDeadlineOrCut bool) bool {
+// MayCarry reports whether the event after selfParent, which may be nil, is valid with registration. Only a deadline event or a
+// cut replaces a lesser one, unless a session replaces the least absence. That bounds those of a chain to four per participant.
+func (g *Graph) MayCarry(selfParent *Event, registration certificate.Registration, isDeadlineOrCut bool) bool {
+	return selfParent == nil || g.MayReplace(selfParent.View, registration, isDeadlineOrCut)
+}
+
+// MayReplace is MayCarry for a self-parent with view. It is not monotonic in view: a session may replace an absence, but not
+// the lesser departure.
+func (g *Graph) MayReplace(view *lattice.Vector, registration certificate.Registration, isDeadlineOrCut bool) bool {
 	seen, isSeen := g.FindRegistration(view, registration.Participant)
 	isWithdrawal := registration.NamesSession() && seen.Compare(certificate.NewAbsence(registration.Participant, registration.Round)) == 0
 	return !isSeen || (isDeadlineOrCut || isWithdrawal) && registration.Compare(seen) > 0
