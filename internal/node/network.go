@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -91,11 +92,16 @@ func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel 
 		return nil, err
 	}
 	n.chargeCall(peer, input.Cost)
-	reply, err := callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
+	var syncRegistrations func(now time.Duration) error
+	reply, err := callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) {
+		reply, err := l.replica.ServeCall(n.now(), input)
+		syncRegistrations = l.replica.PrepareRegistrationSync()
+		return reply, err
+	})
 	if err != nil || channel != machine.ChannelSigner {
 		return reply, err
 	}
-	return callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return reply, l.replica.SyncRegistrations(n.now()) })
+	return callOnLoopFor(ctx, n, resource.Sender(peer), func(*loop) ([]byte, error) { return reply, syncRegistrations(n.now()) })
 }
 
 func (n *Node) receiveReply(call machine.Call, response []byte, err error) {

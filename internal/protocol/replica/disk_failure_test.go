@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -59,5 +61,26 @@ func TestFailedWriteOfMeasurementsIsRepeated(t *testing.T) {
 	storage.err = nil
 	if f.runNextMaintenance(); string(storage.measurements) != "rates" {
 		t.Errorf("the stored measurements are %q", storage.measurements)
+	}
+}
+
+func TestRegistrationIsAcknowledgedOnlyByTheRoundThatHasStoredIt(t *testing.T) {
+	for _, writeError := range []error{nil, syscall.EIO} {
+		f := newFixture(t)
+		registration := certificate.Registration{Participant: 1, Round: 1, Generation: 1, Session: 7}.Sign(f.Config.NetworkID, f.Keys[1])
+		request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Registration{Registration: registration.Append(nil)}})
+		if _, err := f.ServeCall(f.now, Input{Peer: 1, Channel: machine.ChannelSigner, data: request}); err != nil {
+			t.Fatal(err)
+		}
+		syncRegistrations := f.PrepareRegistrationSync()
+		f.gossipOutput.Records, f.writeError = [][]byte{registration.Append(nil)}, writeError
+		f.Ready(f.now)
+		f.writeError = nil
+		if f.runNextMaintenance(); f.round == nil || f.diskFailure != nil {
+			t.Fatalf("write error %v: the round is not open again", writeError)
+		}
+		if err := syncRegistrations(f.now); (err != nil) != (writeError != nil) {
+			t.Errorf("the sync returns %v after the write error %v", err, writeError)
+		}
 	}
 }

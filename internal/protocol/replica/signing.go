@@ -128,14 +128,19 @@ func (r *Replica) releaseHeader(header certificate.Header) {
 	}
 }
 
-// SyncRegistrations must succeed before a reply on machine.ChannelSigner leaves, so that no power loss hides the caller's
-// registration from a second process. The driver first takes the inputs that are waiting, which then share the fsync.
-func (r *Replica) SyncRegistrations(now time.Duration) error {
-	if r.now = now; r.round != nil && r.round.gossip != nil {
-		r.advanceGossip(r.round)
+// PrepareRegistrationSync must follow ServeCall on machine.ChannelSigner before any other call. Its result must succeed before
+// the reply leaves, so that no power loss or failed write hides the caller's registration from a second process. The driver
+// first takes the inputs that are waiting, which then share the fsync.
+func (r *Replica) PrepareRegistrationSync() func(now time.Duration) error {
+	servingRound := r.round
+	return func(now time.Duration) error {
+		if r.now = now; r.round != nil && r.round.gossip != nil {
+			r.advanceGossip(r.round)
+		}
+		// A round that has reopened has only the records of its WAL, which may lack the registration.
+		if r.diskFailure != nil || r.mustDropRounds() || servingRound != nil && servingRound != r.round {
+			return errors.New("the node cannot store a registration now")
+		}
+		return nil
 	}
-	if r.diskFailure != nil || r.mustDropRounds() {
-		return errors.New("the node cannot store a registration now")
-	}
-	return nil
 }

@@ -200,7 +200,8 @@ func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply 
 			if response, err := n.serveRequest(peer, request); err != nil || request.Channel != machine.ChannelSigner {
 				reply(response, err)
 			} else {
-				n.host.After(0, func() { reply(response, n.replica.SyncRegistrations(n.Now())) })
+				syncRegistrations := n.replica.PrepareRegistrationSync()
+				n.host.After(0, func() { reply(response, syncRegistrations(n.Now())) })
 			}
 		},
 		func() { reply(simnet.Packet{}, errors.New("too many concurrent calls")) })
