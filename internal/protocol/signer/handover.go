@@ -99,11 +99,16 @@ func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Dec
 	if hasSigned && round > s.rounds.lastWALRound {
 		s.handleUnknownMessage(round, previous, "a header or decision signature")
 	}
-	// A session that has only outranked the own one may be that of a dead process, unless it has signed since.
-	if h.decided = decision.Sessions.Get(self); h.decided == h.session {
+	switch h.decided = decision.Sessions.Get(self); {
+	case h.decided == h.session:
 		h.namedRound, h.firstNamedRound = min(h.namedRound, round), min(h.firstNamedRound, round)
-	} else if s.isRival(h.decided) && (h.namedRound < round || hasSigned && h.decided == previous) {
+	case !s.isRival(h.decided):
+	case h.namedRound < round:
 		s.yieldToSuccessor(fmt.Sprintf("the decision of round %d names it", round))
+	case hasSigned && h.decided == previous:
+		// Only a decision that names the own session proves that the later ones follow the start. This one may name a dead predecessor.
+		s.keyCheck.hasSeenRival = true
+		s.wakeup.Arm(s.now)
 	}
 }
 

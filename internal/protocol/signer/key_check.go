@@ -35,6 +35,8 @@ type keyCheck struct {
 	// nothing, so it calls all full nodes until one does, and starts again, once per config.
 	dialTime             machine.Deadline
 	hasReply, mustRepeat bool
+	// hasSeenRival repeats the check after a registration: a decision has shown a signature of an unknown process.
+	hasSeenRival bool
 }
 
 // listKeyCheckPeers returns the full nodes that can have a link to the key, and the number of replies to wait for.
@@ -104,7 +106,8 @@ func (s *Signer) startKeyCheck(isRepeat bool) {
 			case len(replied) < minReplyCount:
 			case len(pending) > 0:
 				c.timeout = machine.At(enoughTime + s.timing.KeyCheckTimeout)
-			case s.role.IsFull && len(replied) >= keyCheckPeerCount:
+			// A light node that restarts in place may owe a key, and another process is unlikely.
+			case s.role.IsFull && len(replied) >= keyCheckPeerCount || !s.role.IsFull && s.handover.hasPredecessorEnded:
 				c.timeout = machine.At(s.now)
 			default:
 				c.timeout = machine.At(enoughTime + s.timing.RequestTimeout)
@@ -127,8 +130,12 @@ func (s *Signer) updateKeyCheck() {
 	c := &s.keyCheck
 	// Under another config a running process has links to other nodes.
 	isOutdated := c.config != s.head.Config || c.isFounding && !s.isFounding() && !s.role.IsFull
-	if s.state != stateStopped && s.registration.Round == 0 && (isOutdated || c.mustRepeat) {
+	switch {
+	case s.state == stateStopped:
+	case s.registration.Round == 0 && (isOutdated || c.mustRepeat):
 		s.startKeyCheck(!isOutdated)
+	case c.hasSeenRival && !c.query.IsActive() && s.handover.namedRound == noRound:
+		s.startKeyCheck(true)
 	}
 	isDialDue := c.dialTime.Expire(s.now)
 	if c.timeout.Expire(s.now) || isDialDue && (s.role.IsFull || c.isFounding || !c.hasReply) {

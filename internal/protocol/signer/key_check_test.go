@@ -22,6 +22,8 @@ type keyCheckTest struct {
 	// Calls to frozenPeers never return. If isRunningFrozen, running answers no challenge.
 	frozenPeers     []genesis.Participant
 	isRunningFrozen bool
+	// lockID is that of the second process.
+	lockID string
 }
 
 // newKeyCheckTest returns a network whose only light node is participant fullNodeCount.
@@ -60,7 +62,7 @@ func (k *keyCheckTest) runSecondProcess(record *Record) (second *Signer, dialTim
 	for _, peer := range k.linkedPeers {
 		k.peers[peer].AddPeer(k.Now(), k.role.Self)
 	}
-	options := Options{Key: k.Keys[k.role.Self], Head: k.head, Record: record, Random: k.random}
+	options := Options{Key: k.Keys[k.role.Self], Head: k.head, Record: record, Random: k.random, LockID: k.lockID}
 	if record == nil || record.Participant == nil {
 		options.Head.CertifiedRound = 0
 	}
@@ -177,5 +179,16 @@ func TestProofFromAnEarlierSearchDoesNotStopAProcess(t *testing.T) {
 	}
 	if process.checkKeyProof(0, k.requestProof(process, k.running, 0)); process.state != stateStopped {
 		t.Fatalf("the state is %d after a new proof, expected stateStopped", process.state)
+	}
+}
+
+func TestRestartedLightNodeWaitsOnlyForAQuorumIfItsPredecessorHasEnded(t *testing.T) {
+	k := newKeyCheckTest(t, 7, 7)
+	k.frozenPeers, k.lockID = []genesis.Participant{3}, "lock"
+	record := k.newCrashRecord()
+	record.LockID = k.lockID
+	second, dialTime, err := k.runSecondProcess(record)
+	if err != nil || dialTime >= second.timing.RequestTimeout || second.registration.confirmedRound == 0 {
+		t.Errorf("error %v, dial time %v, expected a dial after the first replies and a registration", err, dialTime)
 	}
 }

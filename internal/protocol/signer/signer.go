@@ -32,7 +32,7 @@ var ErrKeyInUse = errors.New("another process is running with this key")
 // MaxMessageBytes bounds a message, call or reply on machine.ChannelSigner.
 const MaxMessageBytes = 2 << 10
 
-// state is the phase of a process. It returns to stateCheckingKey only before its first registration.
+// state is the phase of a process. It returns to stateCheckingKey only while no decision has named its session.
 type state uint8
 
 const (

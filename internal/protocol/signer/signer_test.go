@@ -233,19 +233,49 @@ func TestEarlierProcessStops(t *testing.T) {
 	}
 }
 
-func TestOutrankedProcessStopsOnlyOnceItsRivalHasSigned(t *testing.T) {
-	for _, kind := range []certificate.Kind{certificate.Missing, certificate.Accept} {
+func TestOutrankedProcessStopsOnlyIfItsRivalHasSignedAndProvesThatItRuns(t *testing.T) {
+	for _, test := range []struct {
+		kind                       certificate.Kind
+		isRivalRunning, isExpected bool
+	}{{certificate.Missing, true, false}, {certificate.Accept, false, false}, {certificate.Accept, true, true}} {
 		c := newCluster(t, 4, 4)
 		p := c.startProcess(nil)
-		c.startProcess(nil)
-		c.advanceRound(p)
+		rival := c.startProcess(nil)
+		c.advanceRound(p, rival)
 		c.isClosed = true
 		decision := c.decideRound()
-		decision.Table[0].Kind = kind
-		if p.HandleDecision(c.Config, decision); (p.GetStopCause() != nil) != (kind == certificate.Accept) {
-			t.Errorf("after the entry %v of the rival the error is %v", kind, p.GetStopCause())
+		decision.Table[0].Kind = test.kind
+		p.HandleDecision(c.Config, decision)
+		k := &keyCheckTest{cluster: c, role: p.role, running: rival.Signer}
+		if test.isRivalRunning {
+			k.linkedPeers = []genesis.Participant{1}
+			c.peers[1].AddPeer(c.Now(), 0)
+			c.peers[1].Ready() // The registration of p would stop the rival first.
+		}
+		for range 30 {
+			p.runFor(100 * time.Millisecond)
+			k.forwardChallenges()
+		}
+		if errors.Is(p.GetStopCause(), ErrKeyInUse) != test.isExpected || !test.isExpected && p.state != stateRunning {
+			t.Errorf("%+v: the error is %v and the state %d", test, p.GetStopCause(), p.state)
 		}
 	}
+}
+
+// A process reads such decisions after read errors, or after nodes without a history have confirmed an early round.
+func TestDecisionsFromBeforeTheStartNeverStopAProcess(t *testing.T) {
+	c := newCluster(t, 4, 0)
+	p := c.startProcess(nil)
+	for _, session := range []certificate.Session{7, 7, 7, 8, 8} {
+		decision := c.decideRound()
+		decision.Table[0].Kind, decision.Sessions[0] = certificate.Accept, session
+		c.certifyRound(decision)
+		p.HandleDecision(c.Config, decision)
+	}
+	if p.followCluster(); p.GetStopCause() != nil {
+		t.Fatal(p.GetStopCause())
+	}
+	p.requirePermissions(abstention...)
 }
 
 func TestNamedProcessNeedsNoReplyButWaitsUntilItIsCurrent(t *testing.T) {
