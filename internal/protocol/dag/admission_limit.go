@@ -1,6 +1,7 @@
 package dag
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -40,6 +41,8 @@ type eventAccount struct {
 	isLeading bool
 	// signedHeight is the highest sequence that a leading creator is known to have signed.
 	signedHeight uint32
+	// emptySequences holds those of the first MaxEmptyEvents+1 verified events without an item or a flag.
+	emptySequences []uint32
 }
 
 // isOverAdmissionLimit charges the creator for the event at p, and reports whether it lacks the tokens.
@@ -150,6 +153,22 @@ func (g *Graph) IsLeading(creator genesis.Creator) bool {
 
 // GetCommonHeight returns the height that more than f creators have reached.
 func (g *Graph) GetCommonHeight() uint32 { return g.buffer.commonHeight }
+
+// MaxEmptyEvents exceeds the markers of the grace period, which are a correct node's only events without an item or a flag.
+const MaxEmptyEvents = 16
+
+// HasTooManyEmptyEvents reports whether creator has signed more than MaxEmptyEvents of those. No other member can cause that.
+func (g *Graph) HasTooManyEmptyEvents(creator genesis.Creator) bool {
+	return len(g.buffer.accounts[creator].emptySequences) > MaxEmptyEvents
+}
+
+// countEmptyEvent takes each verified event, which may have been taken before.
+func (b *Buffer) countEmptyEvent(c *candidate) {
+	account, isEmpty := &b.accounts[c.Creator], len(c.body) == 0 && c.flags&(flagDeadline|flagWitness) == 0
+	if isEmpty && !b.graph.HasTooManyEmptyEvents(c.Creator) && !slices.Contains(account.emptySequences, c.Sequence) {
+		account.emptySequences = append(account.emptySequences, c.Sequence)
+	}
+}
 
 // countHeight takes each first-branch event.
 func (b *Buffer) countHeight(event *Event) {

@@ -269,6 +269,7 @@ func (g *Graph) registerFork(c *candidate, sibling certificate.EventClaim) {
 func (b *Buffer) insert(c *candidate, source genesis.Creator) error {
 	g := b.graph
 	g.observer.OnSigned(c.ID)
+	b.countEmptyEvent(c)
 	if sibling := g.GetEvent(c.Creator, c.Sequence); sibling != nil {
 		g.registerFork(c, g.GetClaim(sibling))
 	} else if sibling := b.byPosition[c.getPosition()]; sibling != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
@@ -112,14 +111,15 @@ func (r *Round) reportExcess(creator genesis.Creator) {
 	}
 }
 
-// maxIdleLead bounds the events by which a correct chain exceeds the others, apart from those that carry a header or evidence.
+// maxIdleLead is the lead over the other chains from which one with too many empty events is a flood.
 const maxIdleLead = dag.MaxEndorsingEvents + 64
 
-// reportLongChain reports p if its own chain is longer than that of a correct node. The shorter chains of the neighbours
-// also count, because this node may be catching up. Unlike an invalid item, that does not end the gossip once p is released.
+// reportLongChain reports p if its own chain is far longer than the others, and has more empty events than that of a correct node.
+// The length alone proves nothing: labs can make a correct node carry their items in as many events as are valid. The chains of the
+// neighbours also count, because this node may be catching up. Unlike an invalid item, that does not end the gossip once p is released.
 func (r *Round) reportLongChain(p *peer) {
 	height, reference := p.claimed[p.creator], r.graph.GetCommonHeight()
-	if height <= reference+maxIdleLead || p.account.hasLongChain || !p.joined || r.backlog.IsBehind() {
+	if height <= reference+maxIdleLead || !r.graph.HasTooManyEmptyEvents(p.creator) || p.account.hasLongChain || !p.joined || r.backlog.IsBehind() {
 		return
 	}
 	var heights []uint32
@@ -130,8 +130,7 @@ func (r *Round) reportLongChain(p *peer) {
 	}
 	slices.Sort(heights)
 	reference = max(reference, heights[len(heights)/4])
-	itemCount := r.graph.GetKnown().AtLeast(lattice.Accept).Count() + r.graph.GetKnown().AtLeast(lattice.Equivocation).Count()
-	if p.account.hasLongChain = height > reference+maxIdleLead+uint32(itemCount); p.account.hasLongChain {
+	if p.account.hasLongChain = height > reference+maxIdleLead; p.account.hasLongChain {
 		r.output.Disconnect(p.id, fmt.Errorf("its chain has %d events in round %d, and those of other nodes have %d", height, r.number, reference))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -221,15 +222,27 @@ func TestRelayOfConflictingNotesIsNoFlooder(t *testing.T) {
 
 func TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind(t *testing.T) {
 	n := newNetwork(t, 7)
+	var emptyEvents [][]byte
+	for flooder := n.nodes[3]; len(emptyEvents) <= dag.MaxEmptyEvents; {
+		flooder.addEmptyEvent()
+		emptyEvents = append(emptyEvents, flooder.graph.GetEnvelope(flooder.graph.GetTip(3)))
+	}
 	for _, test := range []struct {
 		otherHeight, height uint32
+		emptyCount          int
 		isExpected          bool
-	}{{0, maxIdleLead, false}, {0, maxIdleLead + 1, true}, {400, 500, false}, {400, 700, true}} {
+	}{
+		{0, maxIdleLead, dag.MaxEmptyEvents + 1, false}, {0, maxIdleLead + 1, dag.MaxEmptyEvents + 1, true}, {0, 700, dag.MaxEmptyEvents, false},
+		{400, 500, dag.MaxEmptyEvents + 1, false}, {400, 700, dag.MaxEmptyEvents + 1, true},
+	} {
 		node := n.newNode(0)
 		for index, height := range []uint32{test.otherHeight, test.otherHeight, test.height} {
 			peer := genesis.Participant(index + 1)
 			node.AddPeer(0, peer)
 			n.check(node.Receive(0, peer, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO, Announcements: []uint32{uint32(peer), height}})))
+		}
+		for range 2 {
+			n.check(node.Receive(0, 3, EncodeBatch(1, &Batch{Events: emptyEvents[:test.emptyCount]})))
 		}
 		node.Tick(0)
 		if reported := listDisconnected(node.Ready()); slices.Equal(reported, []genesis.Participant{3}) != test.isExpected || len(reported) > 1 {
@@ -285,5 +298,40 @@ func TestOwnHeaderLeavesBeforeTheBacklogIsVerified(t *testing.T) {
 	n.check(node.core.AddHeader(n.Now(), certificate.Header{Round: 1, PayloadHash: signing.Hash{1}}.Sign(n.Config.NetworkID, n.Keys[0])))
 	if messages := node.Ready().Messages; len(messages) != 3 {
 		t.Errorf("the Ready that signs the event has %d messages, expected 3", len(messages))
+	}
+}
+
+// Labs can make a correct node carry each of their headers and registrations in an event of its own.
+func TestCarrierOfManyItemsIsNotReported(t *testing.T) {
+	const labCount = 2 * maxIdleLead
+	for name, submit := range map[string]func(n *network, lab genesis.Participant){
+		"headers": func(n *network, lab genesis.Participant) { n.submit(0, int(lab), "") },
+		"registrations": func(n *network, lab genesis.Participant) {
+			n.apply(0, func(node *testNode) {
+				n.check(node.GetConsensus().AddRegistration(n.Now(), certificate.NewAbsence(lab, 1).Sign(n.Config.NetworkID, n.Keys[lab])))
+			})
+		},
+	} {
+		n := newNetworkOf(t, testnetwork.New(labCount, 4))
+		for _, node := range n.nodes {
+			node.GetConsensus().SetDeadline(time.Hour)
+		}
+		for _, link := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+			n.connect(link[0], link[1])
+		}
+		for lab := genesis.Participant(5); lab < labCount; lab++ {
+			submit(n, lab)
+			n.RunFor(time.Second)
+		}
+		// Node 3 learns the height of the chain before its items.
+		for other := range 3 {
+			n.connect(3, other)
+		}
+		n.RunFor(time.Minute)
+		for _, node := range n.nodes {
+			if height := node.graph.GetHeights()[0]; len(node.faulty) > 0 || height < labCount-5 {
+				t.Errorf("%s: node %d has reported %v, and has %d events of node 0", name, node.index, node.faulty, height)
+			}
+		}
 	}
 }

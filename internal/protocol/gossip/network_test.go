@@ -66,8 +66,14 @@ func runForEachVersion(t *testing.T, test func(t *testing.T, version int)) {
 }
 
 func newNetworkOfVersion(t testing.TB, count, version int) *network {
+	return newNetworkOf(t, testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes, file.Settings.ProtocolVersion = 1, version }))
+}
+
+// newNetworkOf returns the full nodes of roster without links.
+func newNetworkOf(t testing.TB, roster testnetwork.Network) *network {
+	count := len(roster.Config.FullNodes)
 	n := &network{
-		Network: testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes, file.Settings.ProtocolVersion = 1, version }), t: t,
+		Network: roster, t: t,
 		cache: dag.NewSignatureCache(), random: rand.New(rand.NewPCG(1, uint64(count))), delay: 50 * time.Millisecond, adoptsDecisions: true,
 	}
 	n.topology = NewTopology(n.Config)
