@@ -108,3 +108,38 @@ func TestNodeWithoutAReachableDelegateWaitsForTheClosing(t *testing.T) {
 		requireAccepted(t, w, 2, stopping)
 	})
 }
+
+// See journal/bugs/bug-stopping-node-abandons-its-update.md.
+func TestStoppingDelegateLosesNoKey(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay        time.Duration
+		hasOwnUpdate bool
+	}{
+		"simultaneous stops":            {0, true},
+		"later stop":                    {10 * time.Second, true},
+		"later stop without own update": {10 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, delegationOptions, func(t *testing.T, w *nodetest.Network) {
+				first, second := startDelegatingLab(w, 1, 1, 2), w.Labs[2]
+				if test.hasOwnUpdate {
+					second.MustPublish(2)
+				}
+				results := make(chan error, 2)
+				stopLab := func(lab *nodetest.Lab) {
+					err := lab.Drain(w.Context)
+					lab.Stop()
+					results <- err
+				}
+				go stopLab(first)
+				time.Sleep(test.delay)
+				go stopLab(second)
+				w.Require(<-results)
+				w.Require(<-results)
+				if requireAccepted(t, w, 2, first); test.hasOwnUpdate {
+					requireAccepted(t, w, 2, second)
+				}
+			})
+		})
+	}
+}

@@ -11,24 +11,26 @@ import (
 // ErrUndelivered is the error of a Drain that has ended while the node's update still depends on the node.
 var ErrUndelivered = errors.New("stopped before the update was delivered")
 
-// startupConnectTimeout is the time from a node's start in which Drain does not take the lack of neighbours for isolation.
-const startupConnectTimeout = 10 * time.Second
-
-// drainQuorumTimeout bounds Drain's wait for the quorum that starts the timer of round 1. Without a timer a round never stalls.
-const drainQuorumTimeout = 10 * time.Second
+// drainOutageTimeout bounds each outage that Drain waits out: the node has no neighbour, or round 1 lacks the quorum that starts its timer.
+const drainOutageTimeout = 10 * time.Second
 
 // Drain prepares Close: the node takes no further update, and delivers the one that it has signed. A sealed update counts
 // only if its key is revealed at the closing, so Drain waits until the upload is complete and one of
-// Options.RevealDelegates has the key, or else until the round has its model. It returns earlier if
-// the round stalls or does not start, the node is isolated or ctx ends, and then with ErrUndelivered unless the round is decided.
+// Options.RevealDelegates has the key, or else until the round has its model. So does a node that holds another lab's key.
+// It returns earlier if the round stalls or does not start, the node is isolated or ctx ends, and then
+// with ErrUndelivered unless the round is decided.
 func (n *Node) Drain(ctx context.Context) error {
 	n.isDraining.Store(true)
 	// A publication in progress has passed its check of isDraining.
 	if n.publishSlot.Acquire(ctx, 1) == nil {
 		n.publishSlot.Release(1)
 	}
+	holdsKeys, _ := callOnLoop(ctx, n, func(l *loop) (bool, error) { // The wait below returns the same errors.
+		l.replica.DelegateKey(n.now())
+		return l.replica.HoldsDelegatedKeys(), nil
+	})
 	initial := n.GetStatus()
-	if !initial.Published {
+	if !initial.Published && !holdsKeys {
 		// A restarted node learns of its header from the WAL, which a disk failure or a missing base model keeps closed.
 		initial.Round = initial.DecidedRound + 1
 		if header, err := n.findEarlierHeader(initial.Round); header == nil {
@@ -42,31 +44,12 @@ func (n *Node) Drain(ctx context.Context) error {
 			n.logger.Warn("reveal_delegates names a participant that is not a full node", "participant", delegate)
 		}
 	}
-	n.postResult(func(l *loop) { l.replica.DelegateKey(n.now()) })
 	hasDelegatedKey := false
 	isOver := func(current *snapshot, status Status) bool {
 		hasDelegatedKey = hasDelegatedKey || current.HasDelegatedKey
 		return hasDelegatedKey || status.Round > initial.Round || status.Phase == PhaseStalled
 	}
-	startup, cancel := context.WithTimeout(ctx, startupConnectTimeout-n.now())
-	defer cancel()
-	_ = n.waitForSnapshot(startup, isOver) // The next wait returns every error but the end of startup.
-	isOverOrIsolated := func(current *snapshot, status Status) bool {
-		return isOver(current, status) || status.NeighborCount == 0 && !status.IsCurrent
-	}
-	_ = n.waitForSnapshot(ctx, func(current *snapshot, status Status) bool {
-		return isOverOrIsolated(current, status) || current.IsWaitingForQuorum
-	})
-	quorumContext, cancelQuorumWait := context.WithTimeout(ctx, drainQuorumTimeout)
-	defer cancelQuorumWait()
-	err := n.waitForSnapshot(quorumContext, func(current *snapshot, status Status) bool {
-		return isOverOrIsolated(current, status) || !current.IsWaitingForQuorum
-	})
-	if err == nil {
-		err = n.waitForSnapshot(ctx, isOverOrIsolated)
-	} else if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("no quorum within %v: %s", drainQuorumTimeout, n.GetStatus().StallReason)
-	}
+	err := n.waitUntilDrained(ctx, isOver)
 	if hasDelegatedKey {
 		n.logger.Info("the update is uploaded, and a delegate will reveal its key", "round", initial.Round)
 		return nil
@@ -80,4 +63,25 @@ func (n *Node) Drain(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: round %d is not decided, and its update counts only if the node runs when the round closes: %w",
 		ErrUndelivered, initial.Round, cmp.Or(context.Cause(ctx), err))
+}
+
+// waitUntilDrained waits until isOver holds, ctx ends, or one outage has lasted for drainOutageTimeout.
+func (n *Node) waitUntilDrained(ctx context.Context, isOver func(*snapshot, Status) bool) error {
+	for isDrained := false; ; {
+		waitForOutageState := func(ctx context.Context, expected bool) error {
+			return n.waitForSnapshot(ctx, func(current *snapshot, status Status) bool {
+				isDrained = isDrained || isOver(current, status)
+				return isDrained || (status.NeighborCount == 0 || current.IsWaitingForQuorum) == expected
+			})
+		}
+		if err := waitForOutageState(ctx, true); err != nil || isDrained {
+			return err
+		}
+		outage, cancel := context.WithTimeout(ctx, drainOutageTimeout)
+		err := waitForOutageState(outage, false)
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("no quorum within %v: %s", drainOutageTimeout, n.GetStatus().StallReason)
+		}
+	}
 }

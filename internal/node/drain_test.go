@@ -231,3 +231,28 @@ func TestDrainInRound1WaitsForAQuorumUntilATimeout(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/bug-stopping-node-abandons-its-update.md.
+func TestDrainOutlastsShortOutages(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 4, Period: 2 * time.Minute, Timeout: 10 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		stopping := w.Labs[4]
+		stopping.MustPublish(2)
+		result := make(chan error, 1)
+		go func() { result <- stopping.Drain(w.Context) }()
+		for range 2 {
+			time.Sleep(20 * time.Second)
+			for _, lab := range w.Labs[:4] {
+				lab.Stop()
+			}
+			time.Sleep(6 * time.Second)
+			for _, lab := range w.Labs[:4] {
+				lab.Start()
+			}
+		}
+		w.Require(<-result)
+		stopping.Stop()
+		requireAccepted(t, w, 2, stopping)
+	})
+}

@@ -30,6 +30,9 @@ func (r *Replica) DelegateKey(now time.Duration) {
 	r.advanceDelegation()
 }
 
+// HoldsDelegatedKeys reports whether the update of another lab depends on this node.
+func (r *Replica) HoldsDelegatedKeys() bool { return r.round != nil && len(r.round.delegatedKeys) > 0 }
+
 func (r *Replica) advanceDelegation() {
 	round := r.round
 	if round == nil {
@@ -54,6 +57,9 @@ func (r *Replica) storeDelegatedKey(delegation catchup.Delegation) bool {
 	}
 	if index := slices.IndexFunc(round.delegatedKeys, func(key delegatedKey) bool { return key.participant == header.Participant }); index >= 0 {
 		return round.delegatedKeys[index].reveal == delegation.Reveal
+	}
+	if r.isLeaving {
+		return false
 	}
 	record := append(signing.Message{delegatedKeyTag}.Uint32(uint32(header.Participant)), delegation.Reveal[:]...)
 	if !r.checkWrite("write the WAL", round.Round, errors.Join(round.wal.AppendRecords([][]byte{record}), round.wal.Sync())) {
