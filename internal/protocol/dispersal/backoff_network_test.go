@@ -59,7 +59,7 @@ adversary = [{kind = "fetch_only", nodes = "1-5", rounds = "2-", factor = 2}]
 }
 
 // See journal/bugs/bug-false-progress-holds-rounds-without-a-backoff.md.
-func TestFalseProgressHoldsOnlyTheRoundThatStartsABackoff(t *testing.T) {
+func TestFalseProgressHoldsOnlyTheTwoRoundsThatStartABackoff(t *testing.T) {
 	const text = `
 seed = 7
 labs = 11
@@ -70,10 +70,15 @@ publish = [{advised = true}]
 link = [{upload_mbit = 100, download_mbit = 100, round_trip = "60ms"}]
 adversary = [{kind = "censor", nodes = "1,3", factor = 1, victims = "10"}, {kind = "borderline", nodes = "10"}]
 `
-	for _, round := range simulateScenario(t, 5, text).Rounds[1:] {
-		if seconds := round.DeadlineToDecisionSeconds.Max; seconds > 15 {
-			t.Errorf("round %d is decided %.1f s after its deadline, expected at most 15 s", round.Round, seconds)
+	// The audit splits so that the update stays unresolved only in some rounds.
+	var heldRounds []uint64
+	for _, round := range simulateScenario(t, 20, text).Rounds {
+		if round.DeadlineToDecisionSeconds.Max > 15 {
+			heldRounds = append(heldRounds, round.Round)
 		}
+	}
+	if len(heldRounds) < 2 || len(heldRounds) > 3 || len(heldRounds) == 3 && heldRounds[2] <= heldRounds[1]+4 {
+		t.Errorf("rounds %v are decided over 15 s after their deadline, expected two, and at most one more after a backoff of 4 rounds", heldRounds)
 	}
 }
 

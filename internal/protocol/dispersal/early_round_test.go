@@ -29,7 +29,7 @@ const lateUpload = "[[publish]]\nbefore_deadline = '500ms'\n"
 
 // A segment that arrives at the deadline holds the round for the straggler timeout of 3 s.
 // Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
-func TestDripHoldsOnlyTheRoundThatStartsItsBackoff(t *testing.T) {
+func TestDripHoldsOnlyTheTwoRoundsThatStartItsBackoff(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
@@ -50,12 +50,12 @@ func TestDripHoldsOnlyTheRoundThatStartsItsBackoff(t *testing.T) {
 		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25, 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			report := simulateScenario(t, 3, test.text)
+			report := simulateScenario(t, 4, test.text)
 			if len(report.Violations) > 0 {
 				t.Error(report.Violations)
 			}
 			for index, round := range report.Rounds {
-				seconds, maxSeconds := round.PublishToDecisionSeconds.Max, []float64{test.firstSeconds, test.laterSeconds}[min(index, 1)]
+				seconds, maxSeconds := round.PublishToDecisionSeconds.Max, []float64{test.firstSeconds, test.laterSeconds}[index/2]
 				if t.Logf("round %d: %.1f s", round.Round, seconds); seconds > maxSeconds || round.TimelyHonestAcceptedCount != 16 {
 					t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
 						round.Round, seconds, round.TimelyHonestAcceptedCount, maxSeconds)

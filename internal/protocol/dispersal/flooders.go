@@ -8,7 +8,7 @@ import (
 )
 
 // SetFlooders takes the full nodes that this node has suspended for a flood or invalid gossip. Other nodes read from such a peer slowly
-// or not at all. The node neither relies on it as a holder nor waits for its update.
+// or not at all. The node does not rely on it as a holder, and waits for its update as in a backoff.
 func (r *Round) SetFlooders(now time.Duration, flooders []genesis.Participant) {
 	for _, id := range flooders {
 		if p := r.findPeer(id); p != nil && !r.isFlooder(id) {

@@ -2,12 +2,11 @@ package dispersal
 
 import (
 	"testing"
-	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-func TestUpdateOfAFlooderIsRefusedAtOnceUnlessItIsStored(t *testing.T) {
+func TestUpdateOfAFlooderIsRefusedAfterTheLeastTimeoutUnlessItIsStored(t *testing.T) {
 	for _, test := range []struct{ isFlooder, isStored, isRefused bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
 		f := newFixture(t, true, 1000)
 		if test.isFlooder {
@@ -16,7 +15,7 @@ func TestUpdateOfAFlooderIsRefusedAtOnceUnlessItIsStored(t *testing.T) {
 		if f.closeRound(f.getPeerAt(0)); test.isStored {
 			f.storeChunks(primaryChunks, f.getPeerAt(0))
 		}
-		if f.advance(time.Second); (len(f.unavailable) == 1) != test.isRefused {
+		if f.advance(f.timing.MinStragglerTimeout() + 2*f.timing.TransferPoll()); (len(f.unavailable) == 1) != test.isRefused {
 			t.Errorf("%+v: the node has refused labs %v", test, f.unavailable)
 		}
 	}

@@ -73,10 +73,10 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 		{"cheating labs", cheaters, 33, 0.45},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			// An update that keeps arriving holds round 1 for the grace period, and the backoff bounds round 2.
+			// An update that keeps arriving holds rounds 1 and 2 for the grace period, and the backoff bounds round 3.
 			maxSeconds := []float64{test.maxSeconds}
 			if strings.Contains(test.suffix, "drip") {
-				maxSeconds = []float64{history.FinalityLimit.Seconds(), test.maxSeconds}
+				maxSeconds = []float64{history.FinalityLimit.Seconds(), history.FinalityLimit.Seconds(), test.maxSeconds}
 			}
 			report := simulateRounds(t, uint64(len(maxSeconds)), test.suffix)
 			for index, limit := range maxSeconds {

@@ -20,10 +20,12 @@ func TestSaturatedCPUStartsNoBackoff(t *testing.T) {
 			f.dag.resolved.Add(lattice.Slot(lab))
 		}
 		f.advance(20 * time.Second)
-		f.machine.stragglers.AddRound(f.deliveries.waits, straggler.Outcome{
-			Number: 1, TimelyCount: len(labs), IsAccepted: func(genesis.Participant) bool { return true },
-		})
-		if inBackoff := f.machine.stragglers.ListLabsInBackoff(2); len(inBackoff) != expectedCount {
+		for number := uint64(1); number <= 2; number++ {
+			f.machine.stragglers.AddRound(f.deliveries.waits, straggler.Outcome{
+				Number: number, TimelyWeight: len(labs), IsAccepted: func(genesis.Participant) bool { return true },
+			})
+		}
+		if inBackoff := f.machine.stragglers.ListLabsInBackoff(3); len(inBackoff) != expectedCount {
 			t.Errorf("with a lag of %v labs %v are in a backoff, expected %d", lag, inBackoff, expectedCount)
 		}
 	}

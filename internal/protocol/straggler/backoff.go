@@ -19,7 +19,8 @@ type record struct {
 	// faulty receivers can cause it. The lab then avoids them.
 	hasMissed bool
 	// stalls is the backoff for a further miss, which an accept ends. holds is that for exceeding Rule.MaxHoldTime. An accept does
-	// not end it, because a lab could otherwise hold every other round for the whole grace period.
+	// not end it, because a lab could otherwise hold every other round for the whole grace period. The first hold in
+	// maxBackoffCycles is free, because faulty receivers can cause it too. It is recorded as a backoff of no rounds.
 	stalls, holds certificate.Ban
 }
 
@@ -33,7 +34,7 @@ func (h History) ListLabsInBackoff(round uint64) []genesis.Participant {
 // Outcome is what a finished round says about its updates.
 type Outcome struct {
 	Number        uint64
-	TimelyCount   int
+	TimelyWeight  int
 	IsAccepted    func(genesis.Participant) bool
 	CountRefusals func(genesis.Participant) int
 	// IsContested reports whether so many audits have refused an update that the correct nodes alone may not approve it.
@@ -49,11 +50,11 @@ func (r *Round) hasHeld(participant genesis.Participant, outcome Outcome) bool {
 	return w.heldFor > r.MaxHoldTime || w.heldFor+w.undecidedFor > r.MaxHoldTime && !outcome.IsAccepted(participant) && outcome.IsContested(participant)
 }
 
-// AddRound takes a finished round. If over two fifths of its timely updates have held it or are left unresolved, or if the network is
-// overloaded, the cause is more likely the network, and it counts against no lab.
+// AddRound takes a finished round. If updates with over two fifths of the timely weight have held it or are left unresolved, or if the
+// network is overloaded, the cause is more likely the network, and it counts against no lab.
 func (h History) AddRound(round *Round, outcome Outcome) {
 	var offenders []genesis.Participant
-	unresolvedCount := 0
+	delayedWeight := 0
 	for index, w := range round.waits {
 		participant := genesis.Participant(index)
 		if earlier, isKnown := h[participant]; isKnown && outcome.IsAccepted(participant) {
@@ -65,20 +66,24 @@ func (h History) AddRound(round *Round, outcome Outcome) {
 		case w.isInBackoff:
 		case isMiss || round.hasHeld(participant, outcome):
 			offenders = append(offenders, participant)
+			delayedWeight += round.Weights[index]
 		case w.supply != SupplyNone && !outcome.IsAccepted(participant):
-			unresolvedCount++
+			delayedWeight += round.Weights[index]
 		}
 	}
-	if outcome.IsOverloaded || 5*(len(offenders)+unresolvedCount) > 2*outcome.TimelyCount {
+	if outcome.IsOverloaded || 5*delayedWeight > 2*outcome.TimelyWeight {
 		return
 	}
+	maxRounds := maxBackoffCycles * uint64(round.FragmentCount)
 	for _, participant := range offenders {
-		next := h[participant]
+		next, hasHeld := h[participant], round.hasHeld(participant, outcome)
 		switch {
-		case round.hasHeld(participant, outcome):
-			next.holds = next.holds.Escalate(outcome.Number, maxBackoffCycles*uint64(round.FragmentCount), round.FragmentCount)
+		case hasHeld && (next.holds.LastRound == 0 || outcome.Number > next.holds.LastRound+maxRounds):
+			next.holds = certificate.Ban{PunishedRound: outcome.Number, LastRound: outcome.Number}
+		case hasHeld:
+			next.holds = next.holds.Escalate(outcome.Number, maxRounds, round.FragmentCount)
 		case next.hasMissed:
-			next.stalls = next.stalls.Escalate(outcome.Number, maxBackoffCycles*uint64(round.FragmentCount), round.FragmentCount)
+			next.stalls = next.stalls.Escalate(outcome.Number, maxRounds, round.FragmentCount)
 		default:
 			next.hasMissed = true
 		}

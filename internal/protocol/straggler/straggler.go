@@ -22,8 +22,10 @@ const (
 	// SupplyUnseen is SupplyQueued for an update of which no holder is known to have anything, although first copies precede the
 	// backlog. Its timeout runs, but it stalls only after the backlog.
 	SupplyUnseen
-	// SupplyLacking says that the node lacks the key, or has room for a chunk that no reliable holder offers.
+	// SupplyLacking says that the node has room for a chunk that no reliable holder offers.
 	SupplyLacking
+	// SupplyKeyless says that the node lacks the key, and that SupplyLacking does not apply. No backoff shortens the wait for a key.
+	SupplyKeyless
 	// SupplyComplete says that the node lacks nothing, and waits for the verdicts of others.
 	SupplyComplete
 	// SupplyDisputed is SupplyComplete with refusals from f+1 nodes or from this one, and so from an honest one.
@@ -32,7 +34,7 @@ const (
 
 // isIncomplete reports whether the node has yet to receive or audit something of the update.
 func (s Supply) isIncomplete() bool {
-	return s == SupplyQueued || s == SupplyUnseen || s == SupplyLacking
+	return s == SupplyQueued || s == SupplyUnseen || s == SupplyLacking || s == SupplyKeyless
 }
 
 // State is how far the wait for one update has come.
@@ -60,8 +62,12 @@ type Rule struct {
 	// by rank, and in a round that its last header has closed before the deadline.
 	Timeout, LongTimeout time.Duration
 	// MaxHoldTime is the time for which an update may hold a round with SupplyLacking without starting a backoff.
-	MaxHoldTime      time.Duration
-	LabCount, Quorum int
+	MaxHoldTime time.Duration
+	// BackoffTimeout replaces Timeout for SupplyLacking in a backoff, after the deadline. It also bounds the time of such a hold.
+	BackoffTimeout time.Duration
+	// Weights has the weight of each participant. Thresholds count weight, because the bound on faulty labs does.
+	Weights []int
+	Quorum  int
 	// FragmentCount is the number of rounds in a cycle.
 	FragmentCount int
 	// IsSaturated says that the node's CPU lags. That delays keys and offers, so the time counts towards no MaxHoldTime.
@@ -78,7 +84,7 @@ type wait struct {
 	hasProgressed bool
 	// idleFor is the time since the last progress, without that of SupplyQueued.
 	idleFor time.Duration
-	// heldFor is the time of SupplyLacking after the deadline, while the node had most labs' updates. undecidedFor is that
+	// heldFor is the time of SupplyLacking after the deadline, while the node had most of the weight. undecidedFor is that
 	// of SupplyComplete and SupplyDisputed since another update was last resolved.
 	heldFor, undecidedFor time.Duration
 }
@@ -87,13 +93,13 @@ type wait struct {
 type Round struct {
 	Rule
 	waits []wait // by participant
-	// minorityFor is the time since most labs' updates were idle. The fault is then more likely this node's or the network's.
+	// minorityFor is the time since most of the weight was idle. The fault is then more likely this node's or the network's.
 	minorityFor time.Duration
 }
 
-// NewRound returns a Round in which the updates of all memberCount participants are Arriving.
-func NewRound(rule Rule, memberCount int) *Round {
-	return &Round{Rule: rule, waits: make([]wait, memberCount), minorityFor: rule.Timeout}
+// NewRound returns a Round in which the updates of all participants are Arriving.
+func NewRound(rule Rule) *Round {
+	return &Round{Rule: rule, waits: make([]wait, len(rule.Weights)), minorityFor: rule.Timeout}
 }
 
 // GetState returns the State of participant's update.
@@ -109,20 +115,20 @@ func (r *Round) StopAwaiting(participant genesis.Participant) {
 	r.waits[participant].isInBackoff = true
 }
 
-// getTimeout returns the idle time at which an update stalls.
-func (r *Round) getTimeout(w *wait, isPastDeadline bool) time.Duration {
+// hasTimedOut reports whether the time for which the round waits for an update has elapsed.
+func (r *Round) hasTimedOut(w *wait, isPastDeadline bool) bool {
 	switch {
 	case w.isInBackoff && isPastDeadline && w.supply == SupplyLacking:
-		return 0
+		return max(w.idleFor, w.heldFor) >= r.BackoffTimeout
 	case !w.isInBackoff && !w.isRefused && (!isPastDeadline || w.supply == SupplyComplete):
-		return max(r.Timeout, r.LongTimeout)
+		return w.idleFor >= max(r.Timeout, r.LongTimeout)
 	}
-	return r.Timeout
+	return w.idleFor >= r.Timeout
 }
 
 // Advance takes the Supply of every participant's update in the last interval of a closed round.
 func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []Supply) {
-	incompleteCount, idleCount, idleTimeout := 0, 0, r.Timeout
+	totalWeight, incompleteWeight, idleWeight, idleTimeout := 0, 0, 0, r.Timeout
 	if !isPastDeadline {
 		// With a shorter one, the updates whose audit waits for a keyless one would keep that from ever stalling.
 		idleTimeout = max(r.Timeout, r.LongTimeout)
@@ -133,6 +139,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	}
 	for index, supply := range supplies {
 		w := &r.waits[index]
+		totalWeight += r.Weights[index]
 		// Slower nodes give their verdicts update by update, and this one's turn is yet to come.
 		if isResolving {
 			w.hasProgressed, w.undecidedFor = w.hasProgressed || supply == SupplyComplete, 0
@@ -146,18 +153,18 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 			w.idleFor += interval
 		}
 		if w.supply, w.hasProgressed = supply, false; supply.isIncomplete() {
-			incompleteCount++
+			incompleteWeight += r.Weights[index]
 		}
 		if supply != SupplyNone && w.idleFor >= idleTimeout && !w.isInBackoff {
-			idleCount++
+			idleWeight += r.Weights[index]
 		}
 	}
-	if r.minorityFor += interval; 2*idleCount > r.LabCount {
+	if r.minorityFor += interval; 2*idleWeight > totalWeight {
 		r.minorityFor = 0
 	}
 	for index := range r.waits {
 		w := &r.waits[index]
-		if isPastDeadline && !r.IsSaturated && 2*incompleteCount <= r.LabCount {
+		if isPastDeadline && (!r.IsSaturated || w.isInBackoff) && 2*incompleteWeight <= totalWeight {
 			switch w.supply {
 			case SupplyLacking:
 				w.heldFor += interval
@@ -165,7 +172,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 				w.undecidedFor += interval
 			}
 		}
-		switch isStalled := r.minorityFor >= r.Timeout && w.idleFor >= r.getTimeout(w, isPastDeadline); {
+		switch isStalled := r.minorityFor >= r.Timeout && r.hasTimedOut(w, isPastDeadline); {
 		case w.state == Abandoned || w.supply == SupplyNone || w.supply == SupplyUnseen && isStalled:
 		case isStalled:
 			w.state = Stalled

@@ -6,22 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/mutant"
 )
 
-var testRule = Rule{Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second, LabCount: 5, Quorum: 3, FragmentCount: 1}
+var testRule = Rule{
+	Timeout: 3 * time.Second, LongTimeout: 5 * time.Second, MaxHoldTime: 8 * time.Second,
+	BackoffTimeout: 2 * time.Second, Weights: []int{1, 1, 1, 1, 1}, Quorum: 3, FragmentCount: 1,
+}
 
 // runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
-// supplies of one update: . none, q queued, u unseen, l lacking, c complete, d disputed, and p and C for lacking and complete with progress. The
+// supplies of one update: . none, q queued, u unseen, l lacking, k keyless, c complete, d disputed, and p and C for lacking and complete with progress. The
 // deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
 func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []string {
 	states, refused := make([]string, len(timelines)), map[genesis.Participant]int{}
 	for second := range timelines[0] {
-		supplies := make([]Supply, round.LabCount)
+		supplies := make([]Supply, len(round.Weights))
 		var unresolved []genesis.Participant
 		for index, timeline := range timelines {
-			if supplies[index] = Supply(strings.IndexByte(".qulcd", timeline[second])); timeline[second] == 'p' || timeline[second] == 'C' {
+			if supplies[index] = Supply(strings.IndexByte(".qulkcd", timeline[second])); timeline[second] == 'p' || timeline[second] == 'C' {
 				supplies[index] = map[byte]Supply{'p': SupplyLacking, 'C': SupplyComplete}[timeline[second]]
 				round.AddProgress(genesis.Participant(index))
 			}
@@ -61,13 +65,15 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "a resumed update keeps no other awaited", timelines: "lllllll lllpppp", expected: "AASXXXX AASRRRR"},
 		{name: "abandonment is final", timelines: "llllpp", expected: "AASXXX"},
 		{name: "most labs are idle", timelines: "llllllll llllllll llll....", expected: "AAAAAASX AAAAAASX AAAAAAAA"},
-		{name: "backoff", timelines: "ll", expected: "SX", isInBackoff: true},
+		{name: "backoff", timelines: "lll", expected: "ASX", isInBackoff: true},
+		{name: "progress does not prolong a hold in a backoff", timelines: "pqpp", expected: "AASX", isInBackoff: true},
+		{name: "a key gets the whole timeout in a backoff", timelines: "kkkk", expected: "AASX", isInBackoff: true},
 		{name: "backoff before the deadline", timelines: "llpllll", expected: "AAAAASX", deadlineSeconds: 9, isInBackoff: true},
 		{name: "the progress of others counts", timelines: "CCCCCC", expected: "AAAAAA"},
 		{name: "the progress of others does not count in a backoff", timelines: "CCCC", expected: "AASX", isInBackoff: true},
-		{name: "an update in backoff counts once it has arrived", timelines: "lqcccc", expected: "SRRXXX", isInBackoff: true},
+		{name: "an update in backoff counts once it has arrived", timelines: "ppqcccc", expected: "ASRRRXX", isInBackoff: true},
 	} {
-		round := NewRound(testRule, testRule.LabCount)
+		round := NewRound(testRule)
 		if test.isInBackoff {
 			round.StopAwaiting(0)
 		}
@@ -78,18 +84,18 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 }
 
 func TestUpdateIsNotAbandonedWithoutAQuorum(t *testing.T) {
-	round := NewRound(testRule, testRule.LabCount)
+	round := NewRound(testRule)
 	runTimelines(round, 0, "lll")
 	if abandoned := round.Abandon([]genesis.Participant{0}, func(genesis.Participant) int { return testRule.Quorum - 1 }); abandoned != nil {
 		t.Errorf("labs %v are abandoned, expected none", abandoned)
 	}
 }
 
-const timelyCount = 5
+const timelyWeight = 5
 
 // A node that has restarted finds the refusals in its DAG.
 func TestUpdateThatAQuorumHasRefusedGetsNoLongTimeout(t *testing.T) {
-	round := NewRound(testRule, testRule.LabCount)
+	round := NewRound(testRule)
 	for range 3 {
 		round.Abandon([]genesis.Participant{0}, countQuorum)
 		round.Advance(time.Second, false, []Supply{SupplyLacking})
@@ -100,6 +106,11 @@ func TestUpdateThatAQuorumHasRefusedGetsNoLongTimeout(t *testing.T) {
 }
 
 func countQuorum(genesis.Participant) int { return testRule.Quorum }
+
+// newHistoryWithHold returns a History in which lab 0 has used its free hold in round 1.
+func newHistoryWithHold() History {
+	return History{0: {holds: certificate.Ban{PunishedRound: 1, LastRound: 1}}}
+}
 
 func isNever(genesis.Participant) bool { return false }
 
@@ -112,12 +123,12 @@ func TestLongWaitForVerdictsCountsOnlyAgainstAContestedUpdateThatIsNotAccepted(t
 		{"CCCCCCCCC", false, true, 1}, {"ppppCCCCC", false, true, 1}, {"qCCCCCCCC", false, true, 0},
 		{"CCCCCCCCC", true, true, 0}, {"CCCCCCCCC", false, false, 0},
 	} {
-		history, round := History{}, NewRound(testRule, testRule.LabCount)
+		history, round := newHistoryWithHold(), NewRound(testRule)
 		runTimelines(round, 0, test.timeline)
 		history.AddRound(round, Outcome{
-			1, timelyCount, func(genesis.Participant) bool { return test.isAccepted }, countQuorum, func(genesis.Participant) bool { return test.isContested }, false,
+			2, timelyWeight, func(genesis.Participant) bool { return test.isAccepted }, countQuorum, func(genesis.Participant) bool { return test.isContested }, false,
 		})
-		if labs := history.ListLabsInBackoff(2); len(labs) != test.expectedCount {
+		if labs := history.ListLabsInBackoff(3); len(labs) != test.expectedCount {
 			t.Errorf("%+v: labs %v are in a backoff", test, labs)
 		}
 	}
@@ -134,10 +145,10 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 		awaitedRounds []uint64
 	}{
 		{"stalls", []string{stall}, 2, 1, []uint64{1, 2, 7, 40, 297}},
-		{"drips that are accepted", []string{drip}, 1, 1, []uint64{1, 6, 39, 296}},
-		{"drips of four fragments", []string{drip}, 1, 4, []uint64{1, 18, 147}},
+		{"drips that are accepted", []string{drip}, 1, 1, []uint64{1, 2, 7, 40, 297}},
+		{"drips of four fragments", []string{drip}, 1, 4, []uint64{1, 2, 19, 148}},
 		{"stalls of four fragments", []string{stall}, 1, 4, []uint64{1, 2, 19, 148}},
-		{"an accept ends no backoff of a drip", []string{drip, prompt}, 1, 1, []uint64{1, 6, 7, 40, 41, 298, 299}},
+		{"an accept ends no backoff of a drip", []string{drip, prompt}, 1, 1, []uint64{1, 2, 3, 8, 9, 42, 43, 300, 301}},
 		{"single stalls", []string{stall, prompt}, 1, 1, nil},
 		{"over two fifths of the timely updates", []string{stall}, 3, 1, nil},
 	} {
@@ -145,8 +156,8 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 		var awaitedRounds []uint64
 		for number := uint64(1); number <= 400; number++ {
 			rule := testRule
-			rule.LabCount, rule.FragmentCount = 30, test.fragmentCount
-			round, timeline := NewRound(rule, rule.LabCount), test.timelines[int(number-1)%len(test.timelines)]
+			rule.Weights, rule.FragmentCount = slices.Repeat([]int{1}, 30), test.fragmentCount
+			round, timeline := NewRound(rule), test.timelines[int(number-1)%len(test.timelines)]
 			labs := history.ListLabsInBackoff(number)
 			for _, lab := range labs {
 				round.StopAwaiting(lab)
@@ -155,7 +166,7 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 				awaitedRounds = append(awaitedRounds, number)
 			}
 			runTimelines(round, 0, slices.Repeat([]string{timeline}, test.offenderCount)...)
-			history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return timeline != stall }, countQuorum, isNever, false})
+			history.AddRound(round, Outcome{number, timelyWeight, func(genesis.Participant) bool { return timeline != stall }, countQuorum, isNever, false})
 		}
 		if !slices.Equal(awaitedRounds, test.awaitedRounds) && (test.awaitedRounds != nil || len(awaitedRounds) != 400) {
 			t.Errorf("%s: lab 0 is awaited in rounds %v, expected %v", test.name, awaitedRounds, test.awaitedRounds)
@@ -166,9 +177,9 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
 	history := History{}
 	for number := range uint64(3) {
-		round := NewRound(testRule, testRule.LabCount)
+		round := NewRound(testRule)
 		runTimelines(round, 0, "lll")
-		history.AddRound(round, Outcome{number, timelyCount, isNever, func(genesis.Participant) int { return testRule.Quorum - 1 }, isNever, false})
+		history.AddRound(round, Outcome{number, timelyWeight, isNever, func(genesis.Participant) int { return testRule.Quorum - 1 }, isNever, false})
 	}
 	if labs := history.ListLabsInBackoff(3); len(labs) > 0 {
 		t.Errorf("labs %v are in a backoff, expected none", labs)
@@ -178,9 +189,9 @@ func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
 func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 	history := History{}
 	for index, expectedCount := range []int{0, 1, 0, 0} {
-		number, round := uint64(index+1), NewRound(testRule, testRule.LabCount)
+		number, round := uint64(index+1), NewRound(testRule)
 		runTimelines(round, 0, "llll")
-		history.AddRound(round, Outcome{number, timelyCount, func(genesis.Participant) bool { return number == 3 }, countQuorum, isNever, false})
+		history.AddRound(round, Outcome{number, timelyWeight, func(genesis.Participant) bool { return number == 3 }, countQuorum, isNever, false})
 		if labs := history.ListLabsInBackoff(number + 1); len(labs) != expectedCount {
 			t.Errorf("after round %d labs %v are in a backoff, expected %d", number, labs, expectedCount)
 		}
@@ -190,7 +201,7 @@ func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 func TestMutantsAreCaught(t *testing.T) {
 	for _, m := range []mutant.Mutant{
 		{Name: "one node abandons an update", File: "straggler.go", Original: " && w.isRefused"},
-		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleCount > r.LabCount", Replacement: "false"},
+		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleWeight > totalWeight", Replacement: "false"},
 		{Name: "a busy link counts as idle", File: "straggler.go", Original: "supply != SupplyQueued && "},
 		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
 	} {
@@ -200,10 +211,26 @@ func TestMutantsAreCaught(t *testing.T) {
 
 func TestOverloadedRoundsStartNoBackoff(t *testing.T) {
 	for _, isOverloaded := range []bool{false, true} {
-		history, round := History{}, &Round{Rule: testRule, waits: []wait{{heldFor: testRule.MaxHoldTime + 1}}}
-		history.AddRound(round, Outcome{1, 10, isNever, countQuorum, isNever, isOverloaded})
-		if labs := history.ListLabsInBackoff(2); (len(labs) == 0) != isOverloaded {
+		history, round := newHistoryWithHold(), &Round{Rule: testRule, waits: []wait{{heldFor: testRule.MaxHoldTime + 1}}}
+		history.AddRound(round, Outcome{2, 10, isNever, countQuorum, isNever, isOverloaded})
+		if labs := history.ListLabsInBackoff(3); (len(labs) == 0) != isOverloaded {
 			t.Errorf("with IsOverloaded = %v, the labs %v have a backoff", isOverloaded, labs)
 		}
+	}
+}
+
+// See journal/bugs/bug-light-majority-holds-every-round.md.
+func TestThresholdsCountWeight(t *testing.T) {
+	rule, history := testRule, History{}
+	rule.Weights = []int{1, 1, 1, 10, 10}
+	for number := uint64(1); number <= 2; number++ {
+		round := NewRound(rule)
+		if states := runTimelines(round, 0, "llll", "llll", "llll"); states[0] != "AASX" {
+			t.Errorf("the states in round %d are %v, expected AASX", number, states)
+		}
+		history.AddRound(round, Outcome{number, 23, isNever, countQuorum, isNever, false})
+	}
+	if labs := history.ListLabsInBackoff(3); len(labs) != 3 {
+		t.Errorf("labs %v are in a backoff, expected 0 to 2", labs)
 	}
 }

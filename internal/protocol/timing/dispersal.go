@@ -48,7 +48,12 @@ func (s Schedule) ProgressTimeout() time.Duration {
 // straggler_timeout, or the time that keys and substitutes need in a very large network.
 func (s Schedule) StragglerTimeout() time.Duration {
 	timeout := genesis.Settings{StragglerTimeout: s.StragglerSetting}.GetStragglerTimeout(s.Period)
-	return max(timeout, s.HolderTimeout()+s.Dissemination()) + s.ProcessingDelay
+	return max(timeout+s.ProcessingDelay, s.MinStragglerTimeout())
+}
+
+// MinStragglerTimeout is the time in which a connected lab replaces a failed receiver: 2.7 s. Neither the setting nor a backoff shortens it.
+func (s Schedule) MinStragglerTimeout() time.Duration {
+	return s.HolderTimeout() + s.Dissemination() + s.ProcessingDelay
 }
 
 // LongStragglerTimeout replaces a shorter StragglerTimeout before the deadline, and if the node lacks nothing of the update: 15 s.

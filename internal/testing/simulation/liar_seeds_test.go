@@ -5,8 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // See journal/bugs/bug-lying-receivers-start-a-backoff.md.
@@ -19,22 +17,16 @@ func TestLyingReceiverSeeds(t *testing.T) {
 
 // The correct neighbours are too few to distinguish the liars.
 func TestLyingReceiversStartNoBackoffAmong19FullNodes(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, "backoff: node", func(t *testing.T) {
-		if _, err := checkLiarSeed(t, 1055, nil, 19); err != nil {
-			t.Error(err)
-		}
-	})
+	if _, err := checkLiarSeed(t, 1055, nil, 19); err != nil {
+		t.Error(err)
+	}
 }
 
 // The upload takes 22% of a period of 60 s.
 func TestLyingReceiversStartNoBackoffAmong13FullNodes(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, "backoff: node", func(t *testing.T) {
-		if _, err := checkLiarSeed(t, 7227, nil, 7, 10, 13); err != nil {
-			t.Error(err)
-		}
-	})
+	if _, err := checkLiarSeed(t, 7227, nil, 7, 10, 13); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkLiarSeed draws a network in which f of a slow lab's neighbours withhold its chunks, request them again, and report the correct

@@ -107,9 +107,9 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		for index, round := range baseline.Rounds {
 			addedTimes = append(addedTimes, convertSeconds(report.Rounds[index].DeadlineToModelSeconds.Max-round.DeadlineToModelSeconds.Max))
 		}
-		// An update that keeps arriving may hold one round for the grace period. Its backoff outlasts the run.
+		// An update that keeps arriving may hold two rounds for the grace period. Its backoff outlasts the run.
 		if slices.Sort(addedTimes); slices.Contains(d.attackKinds, scenario.AdversarySlowUpload) {
-			addedTimes = addedTimes[:len(addedTimes)-1]
+			addedTimes = addedTimes[:len(addedTimes)-2]
 		}
 		figures.addedTime = max(slices.Max(addedTimes), 0)
 		if figures.addedTime > d.maxAddedTime {
