@@ -27,7 +27,9 @@ const (
 type LabActivity struct {
 	Participant genesis.Participant `json:"participant"`
 	IsJoining   bool                `json:"joining,omitempty"`
-	IsInactive  bool                `json:"inactive,omitempty"`
+	// IsProvisional says that the lab counts, but is joining again in a round whose whole roster would take no step.
+	IsProvisional bool `json:"provisional,omitempty"`
+	IsInactive    bool `json:"inactive,omitempty"`
 	// MissingRounds counts the consecutive Missing entries of a lab that is not inactive. Its departure notice sets it to InactivityRounds.
 	MissingRounds uint8 `json:"missing_rounds,omitempty"`
 }
@@ -51,12 +53,13 @@ func (l LabActivity) IsInactiveNext() bool {
 // Activity holds the LabActivity of every member, and derives from all certified tables so far. It has one byte per
 // participant, without trailing zeros, so the zero value is that of a new network and a DecisionStatement stays comparable.
 //
-//	| bit 6: joining | bit 5: inactive | bits 0 to 4: missing rounds |
+//	| bit 7: provisional | bit 6: joining | bit 5: inactive | bits 0 to 4: missing rounds |
 type Activity string
 
 const (
-	inactiveBit = 1 << 5
-	joiningBit  = 1 << 6
+	inactiveBit    = 1 << 5
+	joiningBit     = 1 << 6
+	provisionalBit = 1 << 7
 )
 
 // NewActivity encodes list, whose participants are below genesis.MaxMembers.
@@ -70,6 +73,8 @@ func NewActivity(list ...LabActivity) Activity {
 		}
 		if lab.IsJoining {
 			code |= joiningBit
+		} else if lab.IsProvisional {
+			code |= provisionalBit
 		}
 		encoded[lab.Participant] = code
 	}
@@ -82,10 +87,10 @@ func (a Activity) Get(participant genesis.Participant) LabActivity {
 		return LabActivity{Participant: participant}
 	}
 	code := a[participant]
-	return LabActivity{participant, code&joiningBit != 0, code&inactiveBit != 0, code % inactiveBit}
+	return LabActivity{participant, code&joiningBit != 0, code&provisionalBit != 0, code&inactiveBit != 0, code % inactiveBit}
 }
 
-// List returns the labs that are joining or inactive, or whose last entry was Missing, in ascending order.
+// List returns the labs that are joining, provisional or inactive, or whose last entry was Missing, in ascending order.
 func (a Activity) List() []LabActivity {
 	list := []LabActivity{}
 	for index := range len(a) {
@@ -108,9 +113,20 @@ func (a Activity) edit(config *genesis.Config, editLab func(lab *LabActivity)) A
 	return NewActivity(list...)
 }
 
-// AdmitJoining returns a with no lab joining.
+// AdmitJoining returns a with no lab joining or provisional.
 func (a Activity) AdmitJoining(config *genesis.Config) Activity {
-	return a.edit(config, func(lab *LabActivity) { lab.IsJoining = false })
+	return a.edit(config, func(lab *LabActivity) { lab.IsJoining, lab.IsProvisional = false, false })
+}
+
+// haveJoiningLabsStarted reports whether table accepts half of the weight of the joining labs.
+func (a Activity) haveJoiningLabsStarted(config *genesis.Config, table Table) bool {
+	acceptedWeight := 0
+	for _, lab := range a.List() {
+		if lab.IsJoining && table[lab.Participant].Kind == Accept {
+			acceptedWeight += config.Weight(lab.Participant)
+		}
+	}
+	return 2*acceptedWeight >= a.SumWeight(config, Joining)
 }
 
 // ApplyTable returns the Activity of a round that starts with a, and that config governs and table decides. Its
@@ -120,6 +136,7 @@ func (a Activity) ApplyTable(config *genesis.Config, table Table) Activity {
 		return a
 	}
 	a = a.edit(config, func(lab *LabActivity) {
+		lab.IsJoining = lab.IsJoining || lab.IsProvisional
 		switch table[lab.Participant].Kind {
 		case Accept:
 			lab.IsInactive, lab.MissingRounds = false, 0
@@ -130,10 +147,14 @@ func (a Activity) ApplyTable(config *genesis.Config, table Table) Activity {
 		}
 	})
 	// Admitting each lab on its first update would let the faulty ones start first, and outweigh the earlier labs.
-	if admitted := a.AdmitJoining(config); admitted != a && admitted.MovesModel(config, table) {
+	admitted := a.AdmitJoining(config)
+	if admitted == a || !admitted.MovesModel(config, table) {
+		return a
+	}
+	if !config.Settings.Has(genesis.RuleProvisionalLabs) || a.haveJoiningLabsStarted(config, table) {
 		return admitted
 	}
-	return a
+	return a.edit(config, func(lab *LabActivity) { lab.IsJoining, lab.IsProvisional = false, lab.IsJoining })
 }
 
 // applyDepartures leaves the round's own weights and Thresholds alone.
@@ -160,7 +181,7 @@ func (a Activity) Advance(config, nextConfig *genesis.Config) Activity {
 	})
 	// The fault bound is assumed of whole rosters, so the earlier labs train alone only with the weights that they had as one.
 	for participant := range genesis.Participant(len(config.Members)) {
-		if weight := a.Weight(config, participant); weight > 0 && weight != nextConfig.Weight(participant) {
+		if weight := a.Weight(config, participant); weight > 0 && !a.Get(participant).IsProvisional && weight != nextConfig.Weight(participant) {
 			return next.AdmitJoining(nextConfig)
 		}
 	}
@@ -172,7 +193,11 @@ func (a Activity) validate(config *genesis.Config) error {
 	if a != "" && !config.Settings.Has(genesis.RuleActivity) {
 		return fmt.Errorf("activity needs protocol_version %d, but the round has %d", genesis.RuleActivity, config.Settings.ProtocolVersion)
 	}
-	if a.edit(config, func(lab *LabActivity) { lab.MissingRounds = min(lab.MissingRounds, InactivityRounds) }) != a {
+	canonical := a.edit(config, func(lab *LabActivity) {
+		lab.MissingRounds = min(lab.MissingRounds, InactivityRounds)
+		lab.IsProvisional = lab.IsProvisional && config.Settings.Has(genesis.RuleProvisionalLabs)
+	})
+	if canonical != a {
 		return fmt.Errorf("activity of %d bytes has an invalid byte, a trailing zero or a lab without weight", len(a))
 	}
 	return nil

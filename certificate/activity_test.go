@@ -62,6 +62,26 @@ func TestJoiningLabsEnterTogetherWithHalfOfAllWeight(t *testing.T) {
 	}
 }
 
+func TestAddedLabsThatHaveNotStartedNeverStopTheModel(t *testing.T) {
+	for startedCount := range 10 {
+		run := newActivityRun(t, 20, 0)
+		run.decideRound(certificate.Accept, 0, 20, encodeAdditions(20, 40))
+		run.decideRound(certificate.Accept, 0, 20+startedCount, "")
+		run.requireState(20, certificate.Active)
+		if !run.decideRound(certificate.Accept, 0, 10, "remove = [39]") {
+			t.Fatalf("half of the founders do not move the model after %d of 20 added labs have published", startedCount)
+		}
+		run.decideRound(certificate.Accept, 0, 20, "remove = [38]")
+		run.decideRound(certificate.Accept, 0, 10, "")
+		run.requireState(20, certificate.Joining)
+		// With half of the added weight the admission is final.
+		run.decideRound(certificate.Accept, 0, 29, "")
+		if run.decideRound(certificate.Accept, 0, 10, "") {
+			t.Fatal("10 of 38 labs move the model")
+		}
+	}
+}
+
 func TestChangedWeightOfAnEarlierLabAdmitsTheJoiningOnes(t *testing.T) {
 	run := newActivityRun(t, 6, 0)
 	run.decideRound(certificate.Accept, 0, 6, encodeAdditions(6, 20))

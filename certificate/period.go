@@ -12,15 +12,16 @@ import (
 const (
 	// MaxPeriodExponent limits the period of a round to 8 times round_period.
 	MaxPeriodExponent = 3
-	// PeriodCooldownRounds is the number of rounds without overload after which the period halves.
+	// PeriodCooldownRounds is the number of rounds without overload after which the period halves, before genesis.RulePeriodRequests.
 	PeriodCooldownRounds = 64
 )
 
-// PeriodState derives from all certified tables so far. The zero value is the state before round 1.
+// PeriodState is what a round agrees on for the period of the next. The zero value is the state before round 1.
 type PeriodState struct {
 	// Exponent is the number of times that round_period is doubled.
 	Exponent uint8 `json:"exponent"`
 	// Cooldown is PeriodCooldownRounds after an overloaded round, or one that doubles the period. Each other round decrements it, modulo that number.
+	// It is 0 from genesis.RulePeriodRequests on.
 	Cooldown uint8 `json:"cooldown"`
 }
 
@@ -32,9 +33,9 @@ func (p PeriodState) Period(config *genesis.Config) time.Duration {
 	return config.Settings.Period() << p.Exponent
 }
 
-// IsOverloaded reports whether t accepts under half of Thresholds.Weight, although half of it had timely headers. A third of the
+// isOverloaded reports whether t accepts under half of Thresholds.Weight, although half of it had timely headers. A third of the
 // weight must be rejected, so that the faulty labs alone cannot make a round overloaded.
-func (t Table) IsOverloaded(config *genesis.Config, activity Activity) bool {
+func (t Table) isOverloaded(config *genesis.Config, activity Activity) bool {
 	_, accepted := activity.CountEntries(config, t, Accept)
 	_, rejected := activity.CountEntries(config, t, Rejected)
 	total := activity.Thresholds(config).Weight
@@ -52,17 +53,28 @@ func (t Table) Count(kind Kind) (count int) {
 }
 
 // computeNextPeriodState returns the state after the round that table decides. nextConfig governs the round after it.
-func (c RoundContext) computeNextPeriodState(table Table, activity Activity, nextConfig *genesis.Config) PeriodState {
+func (c RoundContext) computeNextPeriodState(table Table, activity Activity, nextConfig *genesis.Config, votedExponent uint8) PeriodState {
+	switch {
+	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
+		return PeriodState{}
+	case !c.Config.Settings.Has(genesis.RulePeriodRequests):
+		return c.derivePeriodState(table, activity)
+	case c.Config.Settings.State != genesis.Running:
+		return PeriodState{Exponent: c.PeriodState.Exponent}
+	}
+	return PeriodState{Exponent: votedExponent}
+}
+
+// derivePeriodState is the rule of protocol version 5.
+func (c RoundContext) derivePeriodState(table Table, activity Activity) PeriodState {
 	_, acceptedWeight := activity.CountEntries(c.Config, table, Accept)
 	state := c.PeriodState
 	// After an overloaded round the labs may still be downloading its model, so they are missing and not rejected.
 	isBelowHalf := c.Config.Settings.State == genesis.Running && acceptedWeight < activity.Thresholds(c.Config).FullStepWeight()
 	switch {
-	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
-		return PeriodState{}
 	case isBelowHalf && state.Cooldown == PeriodCooldownRounds:
 		return PeriodState{min(state.Exponent+1, MaxPeriodExponent), PeriodCooldownRounds}
-	case table.IsOverloaded(c.Config, activity):
+	case table.isOverloaded(c.Config, activity):
 		return PeriodState{state.Exponent, PeriodCooldownRounds}
 	case state.Exponent == 0:
 		return PeriodState{}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -22,7 +23,7 @@ func newCountedTable(acceptedCount, rejectedCount int) certificate.Table {
 	return table
 }
 
-func TestPeriodFollowsTheTables(t *testing.T) {
+func TestPeriodOfVersion5FollowsTheTables(t *testing.T) {
 	type step struct {
 		roundCount, acceptedCount, rejectedCount int
 		amendment                                string
@@ -47,7 +48,7 @@ func TestPeriodFollowsTheTables(t *testing.T) {
 		"a vote on round_period resets it":            {overload(3, 8), {1, 14, 10, "[settings]\nround_period = \"5m\"\n", 5}, overload(1, 5)},
 		"another vote does not":                       {overload(3, 8), {1, 30, 0, "[settings]\nstate = \"paused\"\n", 8}},
 	} {
-		context := certificate.NewFirstRoundContext(testnetwork.New(periodLabCount, 4).Config)
+		context := certificate.NewFirstRoundContext(testnetwork.New(periodLabCount, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = 5 }).Config)
 		for index, step := range steps {
 			for _, table := range slices.Repeat([]certificate.Table{newCountedTable(step.acceptedCount, step.rejectedCount)}, step.roundCount) {
 				context = context.Advance(context.NewDecision(table, step.amendment, signing.Hash{}))
@@ -59,14 +60,20 @@ func TestPeriodFollowsTheTables(t *testing.T) {
 	}
 }
 
-// The faulty labs choose their own entries, and any number of honest ones may be absent.
-func TestFaultyLabsAloneMakeNoRoundOverloaded(t *testing.T) {
-	config := testnetwork.New(periodLabCount, 4).Config
-	for rejectedCount := 0; 3*rejectedCount < periodLabCount; rejectedCount++ {
-		for acceptedCount := range periodLabCount - rejectedCount + 1 {
-			if newCountedTable(acceptedCount, rejectedCount).IsOverloaded(config, "") {
-				t.Errorf("%d accepted and %d rejected updates of %d are overload", acceptedCount, rejectedCount, periodLabCount)
-			}
+func TestPeriodIsTheVotedOneWhateverTheTable(t *testing.T) {
+	context := certificate.NewFirstRoundContext(testnetwork.New(periodLabCount, 4).Config)
+	for index, step := range []struct {
+		votedExponent   uint8
+		amendment       string
+		expectedMinutes time.Duration
+	}{
+		{0, "", 2}, {0, "", 2}, {0, "", 2}, {2, "", 8}, {1, "", 4},
+		{1, "[settings]\nstate = 'paused'", 4}, {0, "", 4}, {3, "[settings]\nstate = 'running'", 4},
+		{3, "[settings]\nround_period = '5m'", 5},
+	} {
+		context = context.Advance(context.NewDecisionWithPeriod(newCountedTable(0, periodLabCount), step.amendment, signing.Hash{}, step.votedExponent, nil))
+		if expected := step.expectedMinutes * time.Minute; context.Period() != expected {
+			t.Errorf("the period after step %d is %v, expected %v", index, context.Period(), expected)
 		}
 	}
 }

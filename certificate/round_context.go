@@ -29,9 +29,14 @@ func NewFirstRoundContext(genesisConfig *genesis.Config) RoundContext {
 	return RoundContext{Config: genesisConfig, Round: 1, PreviousDigest: genesisConfig.NetworkID, Seed: genesisConfig.NetworkID}
 }
 
-// NewDecision returns the round's Decision, without signatures. amendment is empty or the text
-// of a verified Change. ticketOutput is the Output of the decided Ticket, or zero if there is none. registrations are the decided ones.
+// NewDecision is NewDecisionWithPeriod for a round that votes to keep its period.
 func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput signing.Hash, registrations ...Registration) Decision {
+	return c.NewDecisionWithPeriod(table, amendment, ticketOutput, c.PeriodState.Exponent, registrations)
+}
+
+// NewDecisionWithPeriod returns the round's Decision, without signatures. amendment is empty or the text
+// of a verified Change. ticketOutput is the Output of the decided Ticket, or zero if there is none. periodExponent and registrations are the decided ones.
+func (c RoundContext) NewDecisionWithPeriod(table Table, amendment string, ticketOutput signing.Hash, periodExponent uint8, registrations []Registration) Decision {
 	networkID, nextConfig := c.Config.NetworkID, must(amendConfig(c.Config, c.Round, amendment))
 	statement := DecisionStatement{
 		NetworkID:        networkID,
@@ -47,7 +52,7 @@ func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput si
 		statement.NextSeed = signing.NewMessage("seed", networkID).Uint64(c.Round).Hash(c.Seed).Hash(ticketOutput).Digest()
 	}
 	if c.Config.Settings.Has(genesis.RulePeriodExponent) {
-		statement.NextPeriodState = NewOptional(c.computeNextPeriodState(table, statement.Activity, nextConfig))
+		statement.NextPeriodState = NewOptional(c.computeNextPeriodState(table, statement.Activity, nextConfig, periodExponent))
 	}
 	var sessions Sessions
 	if c.Config.Settings.Has(genesis.RuleSessions) {

@@ -533,7 +533,7 @@ components:
         straggler_timeout: {type: string, description: As `round_period`.}
     Activity:
       type: array
-      description: The labs that are joining or inactive, or whose last entry is `missing`, in ascending order.
+      description: The labs that are joining, provisional or inactive, or whose last entry is `missing`, in ascending order.
       items:
         type: object
         additionalProperties: false
@@ -541,6 +541,7 @@ components:
         properties:
           participant: {$ref: "#/components/schemas/Count"}
           joining: {const: true}
+          provisional: {const: true, description: "The lab counts, but is joining again in a round whose whole roster would take no step."}
           inactive: {const: true}
           missing_rounds: {type: integer, minimum: 1, maximum: 30}
     Status:

@@ -70,6 +70,11 @@ const (
 	RuleRecipeChanges Rule = 5
 	// RuleSessions lets events carry registrations, and adds the sessions of the next round to the decision.
 	RuleSessions Rule = 5
+
+	// RulePeriodRequests lets deadline events request a period exponent, on which the round votes. Before it, the tables give the exponent.
+	RulePeriodRequests Rule = 6
+	// RuleProvisionalLabs makes the admission of joining labs final only once half of their weight has an accepted update.
+	RuleProvisionalLabs Rule = 6
 )
 
 // AppliesTo reports whether protocolVersion has r.

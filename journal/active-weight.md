@@ -57,3 +57,17 @@ Real nodes, one run each. The models of the last three rows equal the naive impl
 | The same with 54 processes under `localnet` | | 56 of 56 rounds step |
 | `short/joining` | | 7 of 7 rounds step |
 | `operations/departures`: 14 of 20 leave, `min_active_weight = 0.3` | No further step | 30 rounds without a step, then every round |
+
+## Version 6: admission is provisional until the new labs have started
+
+One round with all founders [admitted as many labs that had never started](bugs/bug-absent-added-labs-stop-the-model.md).
+
+| Option | Why not |
+|---|---|
+| Admit only the labs that have published | Two faulty ones of four added labs are then a third of six |
+| Admit only once half of the new weight publishes | With three labs added to 600, the one that starts would wait for another |
+| Admit with two thirds of the enlarged roster | Ten founders and five absent labs still need 8 in place of 5 |
+| **Count them as before, but fall back until half of the new weight has published** | Chosen. It costs one bit per lab |
+
+After a final admission, half of the earlier labs and the labs that have started are half of the roster. The earlier labs must stay within their own fault bound for as long as the fallback lasts, as they must while labs are joining.
+Faulty labs can still bring the final admission forward and then stop, but only if they and the honest starters are half of the new weight.

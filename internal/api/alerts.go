@@ -92,9 +92,8 @@ func listAlerts(status Status, config *genesis.Config) []string {
 			rollback.TargetRound, rollback.AgreedRound)
 	}
 	if period := status.period; period > config.Settings.Period() {
-		addAlert("The period is %v instead of %v, because a round rejected a third of the weight, and consecutive ones accepted under half of it. "+
-			"It halves after %d rounds without that. `jinhollow roster propose --set round_period=%v` keeps it.",
-			period, config.Settings.Period(), certificate.PeriodCooldownRounds, period)
+		addAlert("The period is %v instead of %v, because the full nodes' links have lost timely updates. "+
+			"It returns when the transfer fits again. `jinhollow roster propose --set round_period=%v` keeps it.", period, config.Settings.Period(), period)
 	}
 	return append(append(alerts, listOutcomeAlerts(status)...), listActivityAlerts(status, config)...)
 }
@@ -152,7 +151,7 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 			"This lab was excluded as %s in round %d, and did not count in %d of the last %d rounds. `jinhollow explain %d %d` says why.",
 			last.Reason, last.Round, excludedCount, len(rounds), last.Round, last.participant))
 	}
-	if last.isOverloaded || last.Reason == certificate.Rejected.String() && last.RejectedCount > 1 {
+	if last.RejectedCount > last.AcceptedCount && last.UnmovedReason != "" || last.Reason == certificate.Rejected.String() && last.RejectedCount > 1 {
 		alerts = append(alerts, fmt.Sprintf("Round %d rejected %d of the %d updates that were published in time.",
 			last.Round, last.RejectedCount, last.RejectedCount+last.AcceptedCount))
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -214,10 +216,23 @@ func TestRemovedLabThatRestartsDuringTheHandoverIsReportedAsRemoved(t *testing.T
 	})
 }
 
+// overloadedFactory creates nodes that request twice the period from round 3 on.
+type overloadedFactory struct{ node.DefaultFactory }
+
+func (f overloadedFactory) NewGossip(consensusOptions consensus.Options, options gossip.Options) gossip.Protocol {
+	if consensusOptions.Round >= 3 {
+		consensusOptions.PeriodRequest = 1
+	}
+	return f.DefaultFactory.NewGossip(consensusOptions, options)
+}
+
 // The light labs 4 to 8 stop after they have sent their headers.
 func TestStatusNamesRejectionsAndTheLongerPeriod(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 9, FullNodes: 4, Period: alertTestOptions.Period}, func(t *testing.T, w *nodetest.Network) {
-		w.StartAll()
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) { options.Factory = overloadedFactory{} })
+		}
+		w.WaitUntilAllSign()
 		w.RunRound(1)
 		for _, lab := range w.Labs[4:] {
 			lab.Stop()

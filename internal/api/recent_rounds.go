@@ -48,8 +48,6 @@ type RecentRound struct {
 
 	// participant is the lab's number in Round. A lab that was removed and added again has had two.
 	participant genesis.Participant
-	// isOverloaded is certificate.Table.IsOverloaded.
-	isOverloaded bool
 }
 
 // recentRoundCache reads the archive only when the node has advanced, and on its own goroutine, so that a status
@@ -161,8 +159,8 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 		rounds = append(rounds, RecentRound{
 			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config, activity),
-			RejectedCount: table.Count(certificate.Rejected), isOverloaded: table.IsOverloaded(record.Config, activity),
-			ModelMoved: reason == "" && record.Model != nil, UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
+			RejectedCount: table.Count(certificate.Rejected),
+			ModelMoved:    reason == "" && record.Model != nil, UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
 		if round == status.FinalizedRound {
 			contributions, _ := n.ListContributions(round) // A node that has loaded a checkpoint lacks the aggregate.

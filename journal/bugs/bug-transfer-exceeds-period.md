@@ -17,6 +17,6 @@ breaks promise 4. What remains is a deadline that follows the measured transfer,
 Refusing such an update at the API was not built. A node knows that the last round did not fit, but not whether its own update will: that depends on who else publishes, and when.
 A refusal would also discard the updates that are accepted now.
 
-**Fix.** A 202 no longer promises anything, and [overload lengthens the period](../period-exponent.md) until half of the weight is accepted. A smaller loss stays until a vote, and an alert gives its size.
+**Fix.** A 202 no longer promises anything, and [overload lengthens the period](../period-exponent.md) until the measured transfer fits. The rule of 0.5.0 stopped at half of the weight, and left a third of the updates lost for good.
 
 **Test.** `TestOverloadLengthensThePeriodUntilTheModelMoves`. Without the rule, its first case accepts 14, 13, 10, 11 and 14 updates in rounds 2 to 6, and the model needs 15.

@@ -1,4 +1,4 @@
-"""Votes, rollbacks, skips, pins and overloads, each with a fault at one of its steps."""
+"""Votes, rollbacks, skips, pins and replays, each with a fault at one of its steps."""
 
 import asyncio
 import json
@@ -158,10 +158,8 @@ async def fetch_pinned_checkpoint(network: Network, generator: Random) -> None:
     await faults.crash_nodes(network, fetchers, 0)
 
 
-async def lengthen_period(network: Network, generator: Random) -> None:
-    """Over half of the weight replays accepted updates for three rounds, which are then overloaded."""
-    if network.get_current_period() > network.period:
-        return
+async def replay_updates(network: Network, generator: Random) -> None:
+    """Over half of the weight replays accepted updates for three rounds, which must not lengthen the period."""
     await network.wait_until(lambda: network.finalized_round > network.fragment_count + 2, 4 * get_timeout(network))
     total_weight, replayed_weight = sum(node.weight for node in network.nodes), 0
     for node in generator.sample(network.nodes, len(network.nodes)):
@@ -171,6 +169,7 @@ async def lengthen_period(network: Network, generator: Random) -> None:
         ):
             network.replaying_labs.add(node.index)
             replayed_weight += node.weight
-    await network.wait_until(lambda: network.get_current_period() > network.period, 4 * get_timeout(network))
+    last_round = network.finalized_round + 4
+    await network.wait_until(lambda: network.finalized_round >= last_round, 4 * get_timeout(network))
     network.replaying_labs.clear()
     await generator.choice(_CONCURRENT_FAULTS)(network, generator)

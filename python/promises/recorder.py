@@ -51,7 +51,7 @@ PROFILES: dict[str, list[Fault]] = {
     ],
     "joins": [operations.add_lab],
     "pins": [operations.fetch_pinned_checkpoint],
-    "overload": [operations.lengthen_period, *_MAJORITY_RESTARTS, faults.cut_minority, faults.pause_minority],
+    "replays": [operations.replay_updates, *_MAJORITY_RESTARTS, faults.cut_minority, faults.pause_minority],
 }
 FAULTS = {fault.__name__: fault for profile in PROFILES.values() for fault in profile}
 

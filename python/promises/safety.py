@@ -6,7 +6,7 @@ import math
 import operator
 import re
 import struct
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from jinhollow_verify import InvalidDocumentError, parse_genesis, verify_document
@@ -326,27 +326,10 @@ def check_standings(record: Record) -> Assertions:
 
 
 def check_period(record: Record) -> Assertions:
-    """The period follows from the certified tables, and the status reports it."""
+    """No fault of a run limits the links, so the period stays. The status reports it."""
     for number in record.documents:
-        weights, shares = record.get_counted_weights(number), Counter[str | None]()
-        for node in record.nodes:
-            shares[record.get_verdict(node, number)] += weights[node]
-        accepted, rejected, total = shares["accept"], shares["rejected"], record.get_threshold_weight(number)
-        exponent, cooldown = record.get_period_state(number)
-        is_overloaded = 2 * accepted < total <= min(2 * (accepted + rejected), 3 * rejected)
-        record.tallies["overloaded rounds"] += is_overloaded
-        if cooldown == 64 and 2 * accepted < total:
-            expected = min(exponent + 1, 3), 64
-        elif is_overloaded:
-            expected = exponent, 64
-        elif exponent == 0 or cooldown == 1:
-            expected = max(exponent - 1, 0), 0
-        else:
-            expected = exponent, (cooldown - 1) % 64
-        yield (
-            record.get_period_state(number + 1) == expected,
-            f"the period state after round {number} is not {expected}",
-        )
+        state = record.get_period_state(number + 1)
+        yield state == (0, 0), f"the period state after round {number} is {state}, expected (0, 0)"
     for event in record.list_replies("status"):
         if (status := event["body"])["phase"] == "open" and status["round"] in record.documents:
             period = record.get_period(status["round"])

@@ -162,6 +162,7 @@ func (r *Round) emit(draft dag.Draft) {
 		r.outbox.layerStart.Clear()
 		r.outbox.unsettledCount = 0
 	}
+	draft.PeriodRequest = r.options.PeriodRequest
 	r.buffer.ChargeForOwnEvent(r.now, r.self)
 	r.author.AddEvent(r.graph, draft)
 }

@@ -37,6 +37,8 @@ type Options struct {
 	AdoptOwnEvents bool
 	// BannedForkers are the full nodes that are banned for a fork. The Round follows them only if it lacks a quorum without them.
 	BannedForkers []genesis.Participant
+	// PeriodRequest is the period exponent that the own deadline event requests for the next round.
+	PeriodRequest uint8
 	// Tuning is optional.
 	Tuning *timing.Parameters
 	// SignatureCache is optional.

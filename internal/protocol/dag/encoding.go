@@ -33,6 +33,9 @@ const (
 	flagParents  = 1
 	flagDeadline = 2
 	flagWitness  = 4
+	// With flagDeadline, two further bits hold the creator's period request.
+	periodRequestShift = 3
+	periodRequestMask  = certificate.MaxPeriodExponent << periodRequestShift
 )
 
 // PeekPosition returns the creator and sequence that an envelope claims, without verifying anything.
@@ -76,7 +79,11 @@ func appendUint16(data []byte, value int) []byte {
 
 func (g *Graph) readContent(reader *wire.Reader, sequence uint32) content {
 	result := content{flags: reader.Uint8()}
-	if result.flags&^(flagParents|flagDeadline|flagWitness) != 0 {
+	knownFlags := uint8(flagParents | flagDeadline | flagWitness)
+	if result.flags&flagDeadline != 0 && g.Config.Settings.Has(genesis.RulePeriodRequests) {
+		knownFlags |= periodRequestMask
+	}
+	if result.flags&^knownFlags != 0 {
 		reader.Fail("unknown flags %#x", result.flags)
 	}
 	if sequence > 1 {
@@ -191,6 +198,8 @@ type Draft struct {
 	Deadline bool
 	// Witness marks the creator's next layer.
 	Witness bool
+	// PeriodRequest is the period exponent that the creator requests. Only a deadline event carries it.
+	PeriodRequest uint8
 	Body
 }
 
@@ -205,6 +214,9 @@ func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
 		if isSet {
 			flags |= 1 << index
 		}
+	}
+	if isDeadline && g.Config.Settings.Has(genesis.RulePeriodRequests) {
+		flags |= draft.PeriodRequest << periodRequestShift
 	}
 	envelope = append(envelope, flags)
 	if draft.SelfParent != nil {

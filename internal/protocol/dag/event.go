@@ -94,6 +94,14 @@ func (e *Event) IsWitness() bool { return e != nil && e.isWitness }
 // GetDeadlineEvent returns the chain's first deadline event or cut, or nil.
 func (e *Event) GetDeadlineEvent() *Event { return e.getChain().deadline }
 
+// GetPeriodRequest returns the period exponent that the chain's deadline event requests, or 0.
+func (e *Event) GetPeriodRequest() uint8 {
+	if deadline := e.GetDeadlineEvent(); deadline != nil {
+		return deadline.envelope[contentOffset] & periodRequestMask >> periodRequestShift
+	}
+	return 0
+}
+
 // GetEndorsed returns the participants whose piece of stripe the chain endorses, or nil.
 func (e *Event) GetEndorsed(stripe int) lattice.Bits {
 	return FindEndorsed(e.getVerdicts().endorsed, stripe)

@@ -69,6 +69,9 @@ func (g *Graph) isAmbiguous(event *Event) bool {
 func (g *Graph) GetChange(variant int) certificate.Change { return g.changes[variant].Change }
 
 func (g *Graph) prefersVariant(slot lattice.Slot, first, second int) bool {
+	if slot == g.Space.GetPeriodSlot() {
+		return first > second
+	}
 	if slot > g.Space.GetSeedSlot() {
 		variants := g.registrations[genesis.Participant(slot-g.Space.GetSessionSlot(0))]
 		return variants[first].Compare(variants[second]) > 0

@@ -18,6 +18,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/straggler"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -79,6 +80,7 @@ type Protocol interface {
 	SetConfig(config *genesis.Config, fixedRing *availability.Layout, self genesis.Participant)
 	SetMeasurements(Measurements)
 	IsSlowPeer(peer genesis.Participant) bool
+	GetPeriodRequest(tuning *timing.Parameters, config *genesis.Config, state certificate.PeriodState) uint8
 	OpenRound(now time.Duration, options RoundOptions) *Round
 	CloseRound()
 }
@@ -99,6 +101,7 @@ type Machine struct {
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
 	stragglers   straggler.History
+	load         loadHistory
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
 }
@@ -134,6 +137,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 func (m *Machine) CloseRound() {
 	if m.round != nil {
 		m.round.publisher.avoidSlowReceivers()
+		m.round.recordLoad()
 		m.round.deliveries.recordStragglers()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}

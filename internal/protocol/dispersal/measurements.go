@@ -90,6 +90,8 @@ type transferMeter struct {
 	endorsedCount int
 	endorsedAt    time.Duration
 	isDone        bool
+	// sample is the transfer time of this round, once isDone is set.
+	sample time.Duration
 	// slowerHolderAt is when a holder last reported less progress than this node, before the closing.
 	slowerHolderAt time.Duration
 	// busyTime is the part of the transfer that precedes the closing.
@@ -180,6 +182,7 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	} else {
 		sample = a.estimateOwnDownloadTime()
 	}
+	meter.sample = sample
 	// The value decays from the node's own, so that no neighbour's report is passed on.
 	previous := cmp.Or(a.machine.ownTransferTime, min(a.machine.restoredTransferTime, a.timing.MaxPublishLead()+a.timing.Grace()))
 	a.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)

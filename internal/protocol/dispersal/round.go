@@ -121,6 +121,7 @@ type Round struct {
 	publisher  *publisher
 	uploads    *uploads
 	advisor    *advisor
+	backlogs   backlogMeter
 
 	keys map[update.ID]bool
 	// announcements holds the chunks stored since the last step.
@@ -354,6 +355,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 			r.holders.readAttestations(now)
 		}
 		r.deliveries.checkDeliveries(now)
+		r.measureBacklog()
 	}
 	r.uploads.window.updateStalls(now)
 	r.publisher.advancePublication(now)

@@ -3,8 +3,8 @@
 //
 // Values are ordered Missing < Rejected < Accept(h) < Equivocation. Join is the
 // maximum, except that two different accepts join to Equivocation. The participants' slots are followed by
-// the ordered ones, in which two different accepts join to the preferred one: the change slot, the seed slot, and a
-// session slot per participant.
+// the ordered ones, in which two different accepts join to the preferred one: the change slot, the seed slot, a
+// session slot per participant, and the period slot.
 package lattice
 
 import (
@@ -105,7 +105,7 @@ type Space struct {
 
 // NewSpace returns the Space of participantCount participants. prefers is a strict total order on the variants of each ordered slot.
 func NewSpace(participantCount int, prefers func(slot Slot, first, second int) bool) *Space {
-	slotCount := 2*participantCount + 2
+	slotCount := 2*participantCount + 3
 	return &Space{
 		participantCount: participantCount, slotCount: slotCount, wordCount: len(NewBits(slotCount)), prefers: prefers, interned: map[uint64]*Vector{},
 	}
@@ -124,6 +124,9 @@ func (s *Space) GetSeedSlot() Slot { return s.GetChangeSlot() + 1 }
 func (s *Space) GetSessionSlot(participant genesis.Participant) Slot {
 	return s.GetSeedSlot() + 1 + Slot(participant)
 }
+
+// GetPeriodSlot returns the last ordered slot. Its variant is a period exponent above 0.
+func (s *Space) GetPeriodSlot() Slot { return Slot(s.slotCount - 1) }
 
 // NewBits returns an empty set of this Space's slots.
 func (s *Space) NewBits() Bits { return NewBits(s.slotCount) }

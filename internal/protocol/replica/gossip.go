@@ -19,6 +19,7 @@ func (r *Replica) startGossip(records [][]byte) error {
 		RoundContext: round.RoundContext, Layout: round.layout, Self: r.roster.Self, Key: r.options.Key,
 		AdoptOwnEvents: r.signer.AdoptsOwnEvents(round.Round), SignatureCache: r.options.Cache.Signatures,
 		BannedForkers: r.forkers.listBanned(round.RoundContext), Tuning: r.timing,
+		PeriodRequest: r.dispersal.GetPeriodRequest(r.timing, round.Config, round.PeriodState),
 	}, gossip.Options{
 		Topology: r.roster.mesh.GetTopology(),
 		VerifyKey: func(header certificate.Header, reveal []byte) bool {

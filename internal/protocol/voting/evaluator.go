@@ -114,8 +114,25 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 			e.ownView.Set(slot, lattice.Value{Level: lattice.Missing})
 		}
 	}
+	if exponent := findPeriodExponent(frontier, e.graph.Config.FaultBound()); exponent > 0 {
+		e.ownView.Set(e.graph.Space.GetPeriodSlot(), lattice.Value{Level: lattice.Accept, Variant: exponent})
+	}
 	e.builder.Join(e.ownView.Freeze())
 	return e.builder.Freeze()
+}
+
+// findPeriodExponent returns the greatest exponent that more than faultBound of the requests that frontier sees reach.
+func findPeriodExponent(frontier dag.Frontier, faultBound int) int {
+	var requestCounts [certificate.MaxPeriodExponent + 1]int
+	for _, event := range frontier {
+		requestCounts[event.GetPeriodRequest()]++
+	}
+	for exponent, count := certificate.MaxPeriodExponent, 0; exponent > 0; exponent-- {
+		if count += requestCounts[exponent]; count > faultBound {
+			return exponent
+		}
+	}
+	return 0
 }
 
 // findLate returns those of slots whose header is in the view of at most faultBound of the deadline events that frontier sees.
@@ -232,7 +249,8 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 			registrations = append(registrations, registration)
 		}
 	}
-	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, ticketOutput, registrations...), true
+	periodExponent := uint8(decided.Get(graph.Space.GetPeriodSlot()).Variant)
+	return graph.NewDecisionWithPeriod(e.BuildTable(&decided.Vector), amendment, ticketOutput, periodExponent, registrations), true
 }
 
 // BuildTable returns the table of values, in which no slot is Undefined.

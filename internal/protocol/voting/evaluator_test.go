@@ -49,6 +49,8 @@ func (r *replica) translate(slot lattice.Slot, value lattice.Value) naiveValue {
 	switch {
 	case value.Level != lattice.Accept:
 		return naiveValue{level: value.Level}
+	case slot == r.Space.GetPeriodSlot():
+		return rankExponent(value.Variant)
 	case slot > r.Space.GetSeedSlot():
 		view := r.Space.NewBuilder()
 		view.Set(slot, value)
@@ -67,7 +69,7 @@ type randomDAG struct {
 	*replica
 	network testnetwork.Network
 	random  *rand.Rand
-	// slots are the participants that publish, the change slot, the seed slot and two session slots.
+	// slots are the participants that publish, the change slot, the seed slot and two session slots. The test adds the period slot.
 	slots     []int
 	byCreator [][]*dag.Event
 	naive     []*naiveEvent // by Event.Index
@@ -162,7 +164,10 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 		draft.Body = d.drawBody(draft, mayCut)
 	}
 	draft.Deadline = !draft.Witness && draft.SelfParent.GetDeadlineEvent() == nil && d.random.IntN(3) == 0
-	naive := &naiveEvent{creator: genesis.Creator(creator), layer: -1, isDeadline: draft.Deadline, body: draft.Body, votes: map[int]naiveValue{}}
+	if d.Config.Settings.Has(genesis.RulePeriodRequests) {
+		draft.PeriodRequest = uint8(creator+len(d.naive)) % (certificate.MaxPeriodExponent + 1)
+	}
+	naive := &naiveEvent{creator: genesis.Creator(creator), layer: -1, isDeadline: draft.Deadline, periodRequest: int(draft.PeriodRequest), body: draft.Body, votes: map[int]naiveValue{}}
 	if draft.SelfParent != nil {
 		naive.selfParent = d.naive[draft.SelfParent.Index]
 	}
@@ -214,7 +219,7 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 		rules := naiveRules{config: d.Config, layout: d.counter.common.layout, round: 1}
 		// Replicas with one SignatureCache share the accumulated verdicts of each event. The last one computes its own.
 		for _, r := range []*replica{d.replica, d.replay(t, d.SignatureCache), d.replay(t, dag.NewSignatureCache())} {
-			for _, slot := range d.slots {
+			for _, slot := range append(slices.Clone(d.slots), int(d.Space.GetPeriodSlot())) {
 				for _, event := range r.GetEvents() {
 					if !event.IsWitness() {
 						continue

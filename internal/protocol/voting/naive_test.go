@@ -24,13 +24,14 @@ type naiveValue struct {
 var noStrongValue = naiveValue{level: lattice.Undefined}
 
 type naiveEvent struct {
-	creator    genesis.Creator
-	selfParent *naiveEvent
-	parents    []*naiveEvent
-	layer      int // -1 unless a witness
-	isDeadline bool
-	body       dag.Body
-	votes      map[int]naiveValue
+	creator       genesis.Creator
+	selfParent    *naiveEvent
+	parents       []*naiveEvent
+	layer         int // -1 unless a witness
+	isDeadline    bool
+	periodRequest int
+	body          dag.Body
+	votes         map[int]naiveValue
 }
 
 type naiveRules struct {
@@ -96,7 +97,35 @@ func rankRegistration(registration certificate.Registration) naiveValue {
 	return naiveValue{lattice.Accept, signing.Hash{^byte(registration.Generation), ^byte(registration.Session)}}
 }
 
+// rankExponent gives a greater period exponent a smaller hash.
+func rankExponent(exponent int) naiveValue {
+	if exponent == 0 {
+		return naiveValue{}
+	}
+	return naiveValue{lattice.Accept, signing.Hash{^byte(exponent)}}
+}
+
+// findDeadlineEvent returns that of the chain that ends in e, or nil.
+func (e *naiveEvent) findDeadlineEvent() (first *naiveEvent) {
+	for ; e != nil; e = e.selfParent {
+		if e.isDeadline || e.layer == 0 {
+			first = e
+		}
+	}
+	return first
+}
+
 func (r naiveRules) getOwnView(cut *naiveEvent, slot lattice.Slot) naiveValue {
+	if int(slot) == 2*len(r.config.Members)+2 {
+		requests := make([]int, len(r.config.FullNodes))
+		for _, event := range cut.getFrontier() {
+			if deadline := event.findDeadlineEvent(); deadline != nil {
+				requests[deadline.creator] = deadline.periodRequest
+			}
+		}
+		slices.Sort(requests)
+		return rankExponent(requests[len(requests)-1-r.config.FaultBound()])
+	}
 	var view naiveValue
 	for ancestor := range cut.collectAncestors(map[*naiveEvent]bool{}) {
 		for _, header := range ancestor.body.Headers {
@@ -153,13 +182,7 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot lattice.Slot) naiveValue {
 
 func (r naiveRules) countDeadlineEventsWithHeader(cut *naiveEvent, slot lattice.Slot) (count int) {
 	for _, event := range cut.getFrontier() {
-		var first *naiveEvent
-		for ; event != nil; event = event.selfParent {
-			if event.isDeadline || event.layer == 0 {
-				first = event
-			}
-		}
-		for ancestor := range first.collectAncestors(map[*naiveEvent]bool{}) {
+		for ancestor := range event.findDeadlineEvent().collectAncestors(map[*naiveEvent]bool{}) {
 			hasHeader := slices.ContainsFunc(ancestor.body.Headers, func(header certificate.Header) bool { return lattice.Slot(header.Participant) == slot })
 			if hasHeader {
 				count++

@@ -148,7 +148,11 @@ func (c *config) admitJoining() {
 func (c *config) selectCounted(updates []updateID, decisions []decision) (_ []updateID, labCount int) {
 	acceptedCount := len(slices.DeleteFunc(slices.Clone(decisions), func(entry decision) bool { return entry.Reason != "" }))
 	if acceptedCount >= 3 && 2*acceptedCount >= len(decisions) {
-		c.admitJoining()
+		joining := slices.DeleteFunc(slices.Clone(decisions), func(entry decision) bool { return !c.Members[entry.Participant].isJoining })
+		if started := slices.DeleteFunc(slices.Clone(joining), func(entry decision) bool { return entry.Reason != "" }); 2*len(started) >= len(joining) {
+			c.admitJoining()
+		}
+		return updates, len(decisions)
 	}
 	for _, entry := range decisions {
 		if !c.Members[entry.Participant].isJoining {
@@ -159,15 +163,15 @@ func (c *config) selectCounted(updates []updateID, decisions []decision) (_ []up
 }
 
 type labActivity struct {
-	Participant       int
-	Joining, Inactive bool
-	MissingRounds     uint8 `json:"missing_rounds"`
+	Participant                    int
+	Joining, Provisional, Inactive bool
+	MissingRounds                  uint8 `json:"missing_rounds"`
 }
 
 func encodeActivity(labs []labActivity) []byte {
 	var codes []byte
 	for _, lab := range labs {
-		code := lab.MissingRounds | map[bool]uint8{true: 32}[lab.Inactive] | map[bool]uint8{true: 64}[lab.Joining]
+		code := lab.MissingRounds | map[bool]uint8{true: 32}[lab.Inactive] | map[bool]uint8{true: 64}[lab.Joining] | map[bool]uint8{true: 128}[lab.Provisional]
 		codes = append(append(codes, make([]byte, lab.Participant-len(codes))...), code)
 	}
 	return encodeFields(binary.BigEndian, uint32(len(codes)), codes)

@@ -35,7 +35,7 @@ func (c *checker) checkActivity() {
 		c.applyTable(&activity, number)
 		for participant, expected := range activity.Labs {
 			certified := c.rounds[number].document.Activity.Get(genesis.Participant(participant))
-			if expected != (reference.Lab{IsJoining: certified.IsJoining, IsInactive: certified.IsInactive, MissingRounds: int(certified.MissingRounds)}) {
+			if expected != (reference.Lab{IsJoining: certified.IsJoining, IsProvisional: certified.IsProvisional, IsInactive: certified.IsInactive, MissingRounds: int(certified.MissingRounds)}) {
 				c.addViolation(PromiseEqualModels, number, "the certified activity is %+v, but the tables give %+v", certified, expected)
 				return
 			}

@@ -9,8 +9,8 @@ import (
 
 // Lab is one member's state in "Activity".
 type Lab struct {
-	IsJoining, IsInactive bool
-	MissingRounds         int
+	IsJoining, IsProvisional, IsInactive bool
+	MissingRounds                        int
 }
 
 // Activity follows the tables of a network from round 1. The zero value is that before round 1.
@@ -24,10 +24,20 @@ type Activity struct {
 func (a *Activity) ApplyTable(config *genesis.Config, stripeCount int, reasons []string) Round {
 	a.startRound(config)
 	acceptedCount, acceptedWeight := 0, int64(0)
+	if config.Settings.State != genesis.Running {
+		return a.newRound(stripeCount)
+	}
+	joiningWeight, startedWeight := 0, 0
 	for participant, reason := range reasons {
 		lab, weight := &a.Labs[participant], config.Weight(genesis.Participant(participant))
+		if lab.IsJoining || lab.IsProvisional {
+			lab.IsJoining, lab.IsProvisional = true, false
+			if joiningWeight += weight; reason == "" {
+				startedWeight += weight
+			}
+		}
 		switch {
-		case weight == 0 || config.Settings.State != genesis.Running:
+		case weight == 0:
 		case reason == "":
 			lab.IsInactive, lab.MissingRounds = false, 0
 			acceptedCount, acceptedWeight = acceptedCount+1, acceptedWeight+int64(weight)
@@ -39,14 +49,16 @@ func (a *Activity) ApplyTable(config *genesis.Config, stripeCount int, reasons [
 	}
 	admitted := Activity{Labs: slices.Clone(a.Labs), config: config}
 	if admitted.admitAll(); admitted.newRound(stripeCount).isStep(acceptedCount, acceptedWeight) {
-		a.admitAll()
+		for participant, lab := range a.Labs {
+			a.Labs[participant].IsJoining, a.Labs[participant].IsProvisional = false, lab.IsJoining && 2*startedWeight < joiningWeight
+		}
 	}
 	return a.newRound(stripeCount)
 }
 
 func (a *Activity) admitAll() {
 	for participant := range a.Labs {
-		a.Labs[participant].IsJoining = false
+		a.Labs[participant].IsJoining, a.Labs[participant].IsProvisional = false, false
 	}
 }
 
@@ -55,7 +67,7 @@ func (a *Activity) startRound(config *genesis.Config) {
 	hasCountedWeightChanged := false
 	for participant := 0; a.config != nil && participant < len(a.Labs); participant++ {
 		lab, before, after := &a.Labs[participant], a.config.Weight(genesis.Participant(participant)), config.Weight(genesis.Participant(participant))
-		hasCountedWeightChanged = hasCountedWeightChanged || before > 0 && !lab.IsJoining && before != after
+		hasCountedWeightChanged = hasCountedWeightChanged || before > 0 && !lab.IsJoining && !lab.IsProvisional && before != after
 		if lab.MissingRounds == 30 {
 			lab.IsInactive, lab.MissingRounds = true, 0
 		}

@@ -14,12 +14,12 @@ import (
 )
 
 // With links of 3.2 Mbit/s a round's transfer takes longer than the period (journal/bugs/bug-transfer-exceeds-period.md).
-// All 30 updates need 6.5 Mbit/s, and the model needs 15 of them.
+// All 30 updates need 6.5 Mbit/s, and the model needs 15 of them. With 5 Mbit/s every round moves the model.
 func TestOverloadLengthensThePeriodUntilTheModelMoves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates 30 labs for 7 rounds")
 	}
-	for _, mbit := range []float64{3.2, 2} {
+	for _, mbit := range []float64{5, 3.2, 2} {
 		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
 			t.Parallel()
 			r := parseScenarioRun(t, fmt.Sprintf(`
@@ -42,8 +42,8 @@ link = [{upload_mbit = %[1]g, download_mbit = %[1]g, round_trip = "100ms"}, {nod
 			for _, round := range report.Rounds {
 				acceptedCounts = append(acceptedCounts, round.TimelyHonestAcceptedCount)
 			}
-			if t.Log(acceptedCounts); len(acceptedCounts) != 7 || slices.Min(acceptedCounts[4:]) < 15 {
-				t.Errorf("the rounds accept %v updates, expected at least 15 in each of rounds 5 to 7", acceptedCounts)
+			if t.Log(acceptedCounts); len(acceptedCounts) != 7 || slices.Min(acceptedCounts[2:]) < 30 {
+				t.Errorf("the rounds accept %v updates, expected all 30 in each of rounds 3 to 7", acceptedCounts)
 			}
 			requireSafety(t, report)
 		})

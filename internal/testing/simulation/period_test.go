@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+)
+
+// simulatePeriods returns the period of each round of 30 labs whose full nodes have links of mbit. All updates need 6.5 Mbit/s.
+func simulatePeriods(t *testing.T, roundCount int, mbit float64, suffix string) []time.Duration {
+	if testing.Short() {
+		t.Skip("simulates 30 labs")
+	}
+	t.Parallel()
+	r := parseScenarioRun(t, fmt.Sprintf(`
+labs = 30
+rounds = %d
+genesis = {round_period = "2m", link_mbit = 250}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+link = [{upload_mbit = %[2]g, download_mbit = %[2]g, round_trip = "100ms"}, {nodes = "light", upload_mbit = 25, download_mbit = 50, inbound = false}]
+`, roundCount, mbit)+suffix)
+	periods := make([]time.Duration, roundCount)
+	r.handleEvent = func(n *node, event replica.Event) {
+		r.recordEvent(n, event)
+		if event.Kind == replica.EventOpen && event.Round <= uint64(roundCount) {
+			periods[event.Round-1] = n.getStatus().Period
+		}
+	}
+	requireSafety(t, r.run(t.Context()))
+	if slices.Min(periods) == 0 {
+		t.Fatalf("the periods are %v, expected that every round opens", periods)
+	}
+	return periods
+}
+
+// See journal/bugs/bug-period-grows-without-overload.md.
+func TestOutagesRefusalsAndFaultyMembersKeepThePeriod(t *testing.T) {
+	for name, suffix := range map[string]string{
+		"outage of most labs": `full_nodes = 4
+fault = [{kind = "partition", nodes = "10-29", round = 2, trigger = "publish", offset = "1s", duration = "400s"}]`,
+		"outage of the quorum": `full_nodes = 4
+fault = [{kind = "partition", nodes = "0-1", round = 2, trigger = "publish", offset = "20s", duration = "60s"}]`,
+		"zero updates": `full_nodes = 4
+adversary = [{kind = "zero", nodes = "4-29", rounds = "2-5"}]`,
+		"dripping labs and silent holders": `full_nodes = 7
+adversary = [{kind = "drip", nodes = "21-27", factor = 2}, {kind = "silent", nodes = "0-1"}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if periods := simulatePeriods(t, 6, 14, "publish = [{advised = true}]\n"+suffix); slices.Max(periods) != 2*time.Minute {
+				t.Errorf("the periods are %v, expected 2m each", periods)
+			}
+		})
+	}
+}
+
+func TestPeriodReturnsWithinEightRoundsOfTheOverload(t *testing.T) {
+	periods := simulatePeriods(t, 13, 5, `full_nodes = 4
+publish = [{advised = true}, {nodes = "16-29", rounds = "5-", skip = true}]`)
+	if periods[3] <= 2*time.Minute || periods[12] != 2*time.Minute {
+		t.Errorf("the periods are %v, expected over 2m in round 4 and 2m in round 13", periods)
+	}
+}
