@@ -17,8 +17,8 @@ const (
 	maxServedCalls = 2 * MaxConcurrentCalls
 	// MaxControlResponseBytes is the largest response to a neighbour that uses the control connection.
 	MaxControlResponseBytes = 4 << 10
-	// maxCallQueueBytes bounds a backlog to which cancellations and refusals are added without blocking.
-	maxCallQueueBytes = BulkQueueBytes + 2*MaxBulkMessageBytes
+	// maxWaitingRequestBytes is the largest request that may wait for a slot.
+	maxWaitingRequestBytes = 4 << 10
 )
 
 var errIdle = errors.New("idle call connection")
@@ -31,6 +31,12 @@ type callTable struct {
 	served     map[uint16]context.CancelFunc
 	idleSweeps int
 	dialed     bool
+}
+
+func (t *callTable) isAwaited(callID uint16) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.issued[callID] != nil
 }
 
 // Call sends request to the peer's CallHandler for channel and waits for the response or for ctx to end. With a
@@ -152,7 +158,7 @@ func (c *connection) issueCall(ctx context.Context, channel Channel, request []b
 		delete(table.issued, callID)
 	}()
 
-	if err := c.sendCallFrame(ctx, frame{frameRequest, channel, callID, request}); err != nil {
+	if err := c.sendCallFrame(ctx, frame{kind: frameRequest, channel: channel, callID: callID, body: request}); err != nil {
 		return nil, err
 	}
 	select {
@@ -162,7 +168,7 @@ func (c *connection) issueCall(ctx context.Context, channel Channel, request []b
 		}
 		return f.body, nil
 	case <-ctx.Done():
-		cmp.Or(c.control, c).enqueue(frame{kind: frameCancel, callID: callID}, maxCallQueueBytes)
+		cmp.Or(c.control, c).enqueue(frame{kind: frameCancel, callID: callID})
 		return nil, ctx.Err()
 	case <-c.ctx.Done():
 		return nil, c.closeError()
@@ -176,7 +182,7 @@ func (c *connection) sendCallFrame(ctx context.Context, f frame) error {
 	if c.control == nil || isLarge || c.control.getQueuedBytes() > c.getQueuedBytes()+BulkQueueBytes {
 		return c.enqueueBlocking(ctx, f)
 	}
-	if !c.control.enqueue(f, MaxControlQueueBytes) {
+	if !c.control.enqueue(f) {
 		return c.control.closeError()
 	}
 	return nil
@@ -190,16 +196,9 @@ func (c *connection) dispatchCall(f frame) error {
 	table.idleSweeps = 0
 	switch f.kind {
 	case frameRequest:
-		if table.served[f.callID] != nil || len(table.served) >= maxServedCalls {
-			cmp.Or(c.control, c).enqueue(frame{frameError, f.channel, f.callID, []byte("too many concurrent calls")}, maxCallQueueBytes)
-			return nil
+		if !c.startServing(f) {
+			c.refuseCall(f)
 		}
-		ctx, cancel := context.WithCancel(c.ctx)
-		table.served[f.callID] = cancel
-		c.host.goroutines.Go(func() {
-			defer cancel()
-			c.serveCall(ctx, f)
-		})
 	case frameResponse, frameError:
 		select {
 		case table.issued[f.callID] <- f:
@@ -215,7 +214,59 @@ func (c *connection) dispatchCall(f frame) error {
 	return nil
 }
 
-func (c *connection) serveCall(ctx context.Context, request frame) {
+// startServing reports false if the peer has too many calls. It requires c.calls.mutex.
+func (c *connection) startServing(request frame) bool {
+	if c.calls.served[request.callID] != nil || len(c.calls.served) >= maxServedCalls {
+		return false
+	}
+	slots := c.takeFreeSlot(request.channel)
+	if slots == nil && len(request.body) > maxWaitingRequestBytes {
+		return false
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.calls.served[request.callID] = cancel
+	c.host.goroutines.Go(func() {
+		defer cancel()
+		c.serveCall(ctx, request, slots)
+	})
+	return true
+}
+
+// refuseCall does not answer a caller that has stopped reading, whose call then times out.
+func (c *connection) refuseCall(request frame) {
+	if target := cmp.Or(c.control, c); target.getQueuedBytes() < BulkQueueBytes {
+		target.enqueue(frame{kind: frameError, channel: request.channel, callID: request.callID, body: []byte("too many concurrent calls")})
+	}
+}
+
+// serveCall releases the call's slot of slots. It first waits for one if slots is nil.
+func (c *connection) serveCall(ctx context.Context, request frame, slots callSlots) {
+	if slots == nil {
+		slots = c.waitForSlot(ctx, request.channel)
+	}
+	var written chan struct{}
+	if slots != nil {
+		defer func() { <-slots }()
+		response := c.buildResponse(ctx, request)
+		if len(response.body) > MaxControlResponseBytes {
+			response.written = make(chan struct{})
+		}
+		if c.sendCallFrame(ctx, response) == nil { // It fails only if the caller no longer waits.
+			written = response.written
+		}
+	}
+	c.calls.mutex.Lock()
+	delete(c.calls.served, request.callID)
+	c.calls.mutex.Unlock()
+	if written != nil {
+		select {
+		case <-written:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+func (c *connection) buildResponse(ctx context.Context, request frame) frame {
 	var body []byte
 	var err error
 	// A guest that this node has dialed may have no right to call.
@@ -229,15 +280,12 @@ func (c *connection) serveCall(ctx context.Context, request frame) {
 	if len(body) > MaxBulkMessageBytes {
 		err = fmt.Errorf("%w: response of %d bytes", ErrTooLarge, len(body))
 	}
-	response := frame{frameResponse, request.channel, request.callID, body}
+	response := frame{kind: frameResponse, channel: request.channel, callID: request.callID, body: body}
 	if err != nil {
 		text := err.Error()
 		response.kind, response.body = frameError, []byte(text[:min(len(text), maxErrorBytes)])
 	}
-	_ = c.sendCallFrame(ctx, response) // It fails only if the caller no longer waits.
-	c.calls.mutex.Lock()
-	defer c.calls.mutex.Unlock()
-	delete(c.calls.served, request.callID)
+	return response
 }
 
 // sweepCallConnection closes an unused call connection. The dialer does so first, so that it never loses a request.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,8 +94,12 @@ func (c *connection) start(dispatch func(frame) error, onClose func()) {
 	})
 }
 
-// enqueue never blocks. It closes the connection if the backlog exceeds limitBytes.
-func (c *connection) enqueue(f frame, limitBytes int) bool {
+// enqueue never blocks. It closes the connection if the backlog exceeds the peer's limit.
+func (c *connection) enqueue(f frame) bool {
+	limitBytes := maxLightQueueBytes
+	if c.peer.full {
+		limitBytes = MaxControlQueueBytes
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.queuedBytes+len(f.body) > limitBytes {
@@ -178,6 +183,9 @@ func (c *connection) writeFrames() error {
 			if usesBufferPool(f.channel) {
 				ReleaseBuffer(f.body)
 			}
+			if f.written != nil {
+				close(f.written)
+			}
 		}
 		clear(frames)
 
@@ -232,16 +240,19 @@ func (c *connection) readFrames(dispatch func(frame) error) error {
 	}
 	var header [frameHeaderBytes]byte
 	for delay := c.chargeRead(0, 0); ; {
-		if delay > 0 {
-			c.dispatching.Store(true)
-			select {
-			case <-time.After(delay):
-			case <-c.ctx.Done():
-				return ErrClosed
-			}
+		if err := c.pauseReading(delay); err != nil {
+			return err
 		}
-		c.dispatching.Store(false)
-		f, err := readFrame(c.stream, &header, maxBodyBytes)
+		f, length, err := readFrameHeader(c.stream, &header)
+		if err == nil && c.kind != kindControl && f.kind == frameResponse && !c.calls.isAwaited(f.callID) {
+			if delay, err = 0, c.skipBody(f, length); err != nil {
+				return err
+			}
+			continue
+		}
+		if err == nil {
+			err = f.readBody(c.stream, length, maxBodyBytes)
+		}
 		if err != nil {
 			c.chargeRead(1, len(f.body))
 			return err
@@ -255,6 +266,30 @@ func (c *connection) readFrames(dispatch func(frame) error) error {
 			return err
 		}
 	}
+}
+
+// pauseReading waits for the result of chargeRead.
+func (c *connection) pauseReading(delay time.Duration) error {
+	if delay > 0 {
+		c.dispatching.Store(true)
+		select {
+		case <-time.After(delay):
+		case <-c.ctx.Done():
+			return ErrClosed
+		}
+	}
+	c.dispatching.Store(false)
+	return nil
+}
+
+// skipBody discards the response to a call that was cancelled or never made, and allocates nothing for it.
+func (c *connection) skipBody(f frame, length uint32) error {
+	c.peer.counters.received[f.channel].addFrame(int(length))
+	if err := c.pauseReading(c.chargeRead(1, int(length))); err != nil {
+		return err
+	}
+	_, err := io.CopyN(io.Discard, c.stream, int64(length))
+	return err
 }
 
 func (c *connection) recordFrame(f frame, outbound bool) {
@@ -297,7 +332,7 @@ func (c *connection) checkTimeouts() {
 	case c.kind == kindControl && c.readProgress.idleSweeps > 0 && c.isInLongBackoff():
 		c.close(errors.New("retransmission timeout"))
 	case c.kind == kindControl && !hasBacklog && c.writeProgress.idleSweeps >= keepaliveSweeps:
-		c.enqueue(frame{kind: frameKeepalive}, MaxControlQueueBytes)
+		c.enqueue(frame{kind: frameKeepalive})
 	case c.kind == kindCall:
 		c.sweepCallConnection()
 	}

@@ -36,6 +36,8 @@ type frame struct {
 	channel Channel
 	callID  uint16
 	body    []byte
+	// written, if not nil, is closed once the writer no longer holds body.
+	written chan struct{}
 }
 
 func (f frame) appendHeader(buffer []byte) []byte {
@@ -44,21 +46,25 @@ func (f frame) appendHeader(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint32(buffer, uint32(len(f.body)))
 }
 
-// readFrame reads one frame whose body has at most maxBodyBytes. It checks the length before it allocates.
-func readFrame(reader io.Reader, header *[frameHeaderBytes]byte, maxBodyBytes int) (frame, error) {
+// readFrameHeader returns a frame without its body, and the length of that.
+func readFrameHeader(reader io.Reader, header *[frameHeaderBytes]byte) (frame, uint32, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return frame{}, err
+		return frame{}, 0, err
 	}
 	f := frame{kind: frameKind(header[0]), channel: Channel(header[1]), callID: binary.BigEndian.Uint16(header[2:])}
-	length := binary.BigEndian.Uint32(header[4:])
 	if f.kind >= frameKindCount || f.channel >= ChannelCount {
-		return frame{}, fmt.Errorf("unknown frame kind %d or channel %d", f.kind, f.channel)
+		return frame{}, 0, fmt.Errorf("unknown frame kind %d or channel %d", f.kind, f.channel)
 	}
+	return f, binary.BigEndian.Uint32(header[4:]), nil
+}
+
+// readBody reads a body of at most maxBodyBytes. It checks length before it allocates.
+func (f *frame) readBody(reader io.Reader, length uint32, maxBodyBytes int) error {
 	if f.kind != frameMessage && f.kind != frameResponse {
 		maxBodyBytes = min(maxBodyBytes, MaxRequestBytes)
 	}
 	if length > uint32(maxBodyBytes) {
-		return frame{}, fmt.Errorf("frame body of %d bytes exceeds the limit of %d", length, maxBodyBytes)
+		return fmt.Errorf("frame body of %d bytes exceeds the limit of %d", length, maxBodyBytes)
 	}
 	if usesBufferPool(f.channel) {
 		f.body = NewBuffer(int(length))
@@ -66,7 +72,7 @@ func readFrame(reader io.Reader, header *[frameHeaderBytes]byte, maxBodyBytes in
 		f.body = make([]byte, length)
 	}
 	_, err := io.ReadFull(reader, f.body)
-	return f, err
+	return err
 }
 
 // purposeSet has bit p set for each Purpose p that it contains.

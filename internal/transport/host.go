@@ -36,6 +36,8 @@ type Host struct {
 	callHandlers     [ChannelCount]atomic.Pointer[CallHandler]
 	neighborHandlers [purposeCount]atomic.Pointer[NeighborHandler]
 
+	sharedCallSlots callSlots
+
 	mutex           sync.Mutex
 	config          *genesis.Config
 	started, closed bool
@@ -61,6 +63,7 @@ type peer struct {
 	id      genesis.Participant
 	key     signing.PublicKey
 	isGuest bool
+	full    bool
 	// ctx ends when the key leaves the roster or the host closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -68,6 +71,8 @@ type peer struct {
 	counters     trafficCounters
 	callSlots    chan struct{}
 	callDialSlot chan struct{}
+	// ownCallSlots are for the calls that the peer makes, and callSlots for those that it is made.
+	ownCallSlots [ChannelCount]callSlots
 	// controlReads is the budget of the control connections, and otherReads that of the bulk and call connections.
 	controlReads, otherReads readBudget
 
@@ -77,7 +82,6 @@ type peer struct {
 
 	// The remaining fields require Host.mutex.
 	address                     string
-	full                        bool
 	requested                   purposeSet
 	link                        *link
 	inboundCalls, outboundCalls *connection
@@ -114,6 +118,8 @@ func NewHost(options Options) (*Host, error) {
 		guests:    map[genesis.Participant]*peer{},
 		groups:    map[groupToken]*connection{},
 		links:     map[genesis.Participant]*link{},
+
+		sharedCallSlots: make(callSlots, sharedCallSlotCount),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
@@ -223,8 +229,8 @@ func (h *Host) findPeer(id genesis.Participant) (*peer, error) {
 
 func (h *Host) newPeer(id genesis.Participant, member genesis.Member) *peer {
 	p := &peer{
-		redial: RedialBackoff,
-		id:     id, key: member.PublicKey, address: member.Address, full: member.Full,
+		redial: RedialBackoff, ownCallSlots: newOwnCallSlots(),
+		id: id, key: member.PublicKey, address: member.Address, full: member.Full,
 		callSlots: make(chan struct{}, MaxConcurrentCalls), callDialSlot: make(chan struct{}, 1), deliverySlot: make(chan struct{}, 1),
 	}
 	p.ctx, p.cancel = context.WithCancel(h.ctx)
@@ -233,7 +239,7 @@ func (h *Host) newPeer(id genesis.Participant, member genesis.Member) *peer {
 
 // Send queues a control message for a neighbour without blocking, and reports whether it was queued. message must not
 // be modified afterwards; it may be shared between peers. If message exceeds MaxMessageBytes, or the neighbour's backlog
-// MaxControlQueueBytes, the link is closed.
+// its limit, the link is closed.
 func (h *Host) Send(id genesis.Participant, channel Channel, message []byte) bool {
 	if len(message) > MaxMessageBytes {
 		err := fmt.Errorf("%w: %d bytes on channel %v, expected at most %d", ErrTooLarge, len(message), channel, MaxMessageBytes)
@@ -244,7 +250,7 @@ func (h *Host) Send(id genesis.Participant, channel Channel, message []byte) boo
 	h.mutex.Lock()
 	l := h.links[id]
 	h.mutex.Unlock()
-	return l != nil && l.control.enqueue(frame{kind: frameMessage, channel: channel, body: message}, MaxControlQueueBytes)
+	return l != nil && l.control.enqueue(frame{kind: frameMessage, channel: channel, body: message})
 }
 
 // SendBulk queues a message on a neighbour's bulk connection, which only accepts ChannelPayload. It blocks while the

@@ -476,7 +476,7 @@ func TestRemovedMemberIsDisconnected(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(append(frame{frameRequest, ChannelBlob, 7, []byte("body")}.appendHeader(nil), "body"...))
+	f.Add(append(frame{kind: frameRequest, channel: ChannelBlob, callID: 7, body: []byte("body")}.appendHeader(nil), "body"...))
 	f.Add(encodeHello(kindBulk, purposeState{1, 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := readFrame(bytes.NewReader(data), new([frameHeaderBytes]byte), 1024); err == nil {

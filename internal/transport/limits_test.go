@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,16 +76,26 @@ func TestUnsolicitedFramesAreThrottled(t *testing.T) {
 				c = c.control
 			}
 			start := time.Now()
+			c.mutex.Lock()
 			for range flood.count {
-				c.enqueue(flood.frame, 1<<30)
+				c.appendFrame(flood.frame)
 			}
-			c.enqueue(frame{channel: ChannelPayload}, 1<<30)
+			c.appendFrame(frame{channel: ChannelPayload})
+			c.mutex.Unlock()
 			<-received
 			if elapsed := time.Since(start); elapsed < 400*time.Millisecond {
 				t.Errorf("1.5 times the burst was read in %v, expected at least 0.5 s", elapsed)
 			}
 		})
 	}
+}
+
+func readFrame(reader io.Reader, header *[frameHeaderBytes]byte, maxBodyBytes int) (frame, error) {
+	f, length, err := readFrameHeader(reader, header)
+	if err == nil {
+		err = f.readBody(reader, length, maxBodyBytes)
+	}
+	return f, err
 }
 
 func TestFrameIsReadAtItsLimitAndRefusedBeyond(t *testing.T) {

@@ -215,7 +215,7 @@ func (h *Host) requestBulkConnection(l *link) {
 	}
 	l.bulkRequested = true
 	if !l.dialed {
-		l.control.enqueue(frame{kind: frameOpenBulk}, MaxControlQueueBytes)
+		l.control.enqueue(frame{kind: frameOpenBulk})
 		return
 	}
 	h.goroutines.Go(func() {

@@ -143,7 +143,7 @@ func (h *Host) reserveSlot(p *peer, purpose Purpose) bool {
 func (h *Host) announceState(l *link) {
 	if l.announced != l.local {
 		l.announced = l.local
-		l.control.enqueue(frame{kind: framePurposes, body: l.local.encode()}, MaxControlQueueBytes)
+		l.control.enqueue(frame{kind: framePurposes, body: l.local.encode()})
 	}
 	h.setActive(l, findActivePurposes(l.local, l.remote))
 	if l.dialed && l.active.contains(PurposePayload) {

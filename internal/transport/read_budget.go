@@ -41,11 +41,7 @@ func (c *connection) getReadCost(f frame) int {
 	case c.kind == kindBulk && f.kind == frameMessage && f.channel == ChannelPayload:
 		return 0
 	case c.kind != kindControl && f.kind == frameResponse:
-		c.calls.mutex.Lock()
-		defer c.calls.mutex.Unlock()
-		if c.calls.issued[f.callID] != nil {
-			return 0
-		}
+		return 0 // The others are charged in skipBody.
 	}
 	return len(f.body)
 }

@@ -62,12 +62,14 @@ const (
 const (
 	// MaxMessageBytes bounds a message passed to Send.
 	MaxMessageBytes = 1 << 20
-	// MaxBulkMessageBytes bounds a call response, and a message passed to SendBulk.
-	MaxBulkMessageBytes = 13 << 20
+	// MaxBulkMessageBytes bounds a call response, and a message passed to SendBulk. The largest is a response with a recipe.
+	MaxBulkMessageBytes = genesis.MaxRecipeBytes + 1<<10
 	// MaxRequestBytes bounds a call request, of which a node holds many while the caller does not read the responses.
 	MaxRequestBytes = 64 << 10
 	// MaxControlQueueBytes bounds the unsent control messages; Send closes the link when it is exceeded.
 	MaxControlQueueBytes = 8 << 20
+	// maxLightQueueBytes replaces that for a light node, which gets no gossip, and of which a full node serves many.
+	maxLightQueueBytes = 2 * MaxMessageBytes
 	// BulkQueueBytes is the backlog at which SendBulk and Call block.
 	BulkQueueBytes = 512 << 10
 	// MaxConcurrentCalls bounds the calls in flight to one peer; further calls block.
