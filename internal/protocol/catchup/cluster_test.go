@@ -86,6 +86,8 @@ type testNode struct {
 	side      int
 	uplinks   []genesis.Participant
 	callCount int
+	// hasLostHistory is that of the Options of the next restart.
+	hasLostHistory bool
 	// dagHeaders and dagEvidence collect the output for the open round.
 	dagHeaders  []certificate.Header
 	dagEvidence []certificate.Evidence
@@ -104,6 +106,7 @@ func newCluster(t *testing.T, fullNodeCount int) *cluster {
 func (c *cluster) restartNode(n *testNode) {
 	n.Machine = New(c.Now(), Options{
 		Key: c.Keys[n.id].Public(), Store: n.store, Head: n.store.GetHead(), Random: rand.New(rand.NewPCG(1, uint64(n.id))),
+		HasLostHistory: n.hasLostHistory,
 	})
 	n.OpenRound(c.Now())
 }

@@ -63,17 +63,25 @@ type freshness struct {
 }
 
 // startConfirmation counts the full nodes that claim no certificate that this node lacks. An invented claim
-// therefore costs one reply and no more.
+// therefore costs one reply and no more. Nodes that have lost their history count only once all have replied, or
+// a quorum of them would confirm round 0 to each other.
 func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()) (c *query) {
+	role, agreeing := m.getHeadRole(), map[genesis.Participant]bool{}
+	if role.IsFull {
+		agreeing[role.Self] = true
+	}
 	return m.queries.Start(&query{
-		Peers: m.getHeadRole().OrderPeers(), Required: required, Finish: finish,
+		Peers: role.OrderPeers(), Required: required, Finish: finish,
 		BuildRequest: encodeProgressRequest,
-		Accept: func(_ genesis.Participant, reply *Input) bool {
+		Accept: func(peer genesis.Participant, reply *Input) bool {
 			if reply == nil || reply.progress == nil || reply.isForeign {
 				return false
 			}
 			if m.head.IsBehind(reply.progress) {
 				m.fetcher.isBehindQuery = true
+				return false
+			}
+			if agreeing[peer] = true; reply.progress.MayLackHistory && len(agreeing) < len(role.Config.FullNodes) {
 				return false
 			}
 			mayBeCertified := max(reply.progress.SignedModelRound, m.freshness.signedModelRound) > m.head.CertifiedRound

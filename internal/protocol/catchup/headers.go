@@ -23,6 +23,8 @@ type headerIndex struct {
 	rounds map[uint64]*roundHeaders
 	// pending holds, by sender, headers of rounds that the node has neither opened nor seen decided.
 	pending map[genesis.Participant][]certificate.Header
+	// old holds, by lab, the last rememberedRounds headers that arrived for finished rounds which rounds lacks.
+	old map[genesis.Participant][]certificate.Header
 	// suspects are headers that the nodes that decided their round may not know. submission sends them the first ones.
 	suspects   []certificate.Header
 	submission *query
@@ -152,8 +154,7 @@ func (m *Machine) receiveHeaders(input *Input) (wereKnown bool) {
 		round := b.rounds[header.Round]
 		switch {
 		case round != nil && (round.table != nil || round.submitted != nil):
-			// A header that arrived before its round was verified with a key that may have been replaced since.
-			if config := m.options.Store.GetConfig(header.Round); config != input.headerConfig && header.Verify(config) != nil {
+			if !m.isStillValid(input, header) {
 				continue
 			}
 			if _, found := round.first[header.Participant]; found {
@@ -163,9 +164,30 @@ func (m *Machine) receiveHeaders(input *Input) (wereKnown bool) {
 		case header.Round > m.head.CertifiedRound && !slices.ContainsFunc(b.pending[input.Peer], header.SameContent):
 			pending := append(b.pending[input.Peer], header)
 			b.pending[input.Peer] = pending[max(len(pending)-maxVariants, 0):]
+		case header.Round <= m.head.CertifiedRound && m.isStillValid(input, header):
+			m.recordOldHeader(header)
 		}
 	}
 	return knownCount > 0 && knownCount == len(input.headers)
+}
+
+// isStillValid is false for a header that arrived before its round, and whose key has been replaced since.
+func (m *Machine) isStillValid(input *Input, header certificate.Header) bool {
+	config := m.options.Store.GetConfig(header.Round)
+	return config == input.headerConfig || header.Verify(config) == nil
+}
+
+// recordOldHeader ignores a conflict that can no longer be punished, because a lab could fill the archive with one per round.
+func (m *Machine) recordOldHeader(header certificate.Header) {
+	known := m.headers.old[header.Participant]
+	index := slices.IndexFunc(known, func(other certificate.Header) bool { return other.Round == header.Round })
+	if index < 0 {
+		m.headers.old[header.Participant] = append(known[max(len(known)+1-rememberedRounds, 0):], header)
+	} else if !known[index].SameContent(header) {
+		if evidence := certificate.NewHeaderEvidence(known[index], header); m.head.Bans.CountsEvidence(evidence, header.Round) {
+			m.addEvidence(evidence)
+		}
+	}
 }
 
 // submitHeader takes a header of the open round or of a decided one.

@@ -30,6 +30,8 @@ type Options struct {
 	Bootstrap *genesis.Config
 	// InitialUplinks, if set, replaces a light node's initial uplinks as its first choice.
 	InitialUplinks []genesis.Participant
+	// HasLostHistory says that the data directory may lack certificates that the key has signed.
+	HasLostHistory bool
 	// Tuning is optional.
 	Tuning *timing.Parameters
 }
@@ -98,7 +100,9 @@ func New(now time.Duration, options Options) *Machine {
 	m.queries.Timing, m.fetcher.growthTime = m.timing, now
 	m.fetcher.requests = fetch.NewTracker[struct{}](fetch.Options{MinTimeout: m.timing.RequestTimeout})
 	m.freshness = freshness{isolatedSince: now, replyTime: now, cause: "the node has started"}
-	m.headers = headerIndex{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
+	m.headers = headerIndex{
+		rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}, old: map[genesis.Participant][]certificate.Header{},
+	}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
 	m.resetClock()
 	m.loadEvidence()

@@ -74,7 +74,7 @@ func (m *Machine) buildProgress() *nodepb.Progress {
 	digest := m.head.getDecisionDigest()
 	return &nodepb.Progress{
 		DecidedRound: m.head.GetDecidedRound(), CertifiedRound: m.head.CertifiedRound, OpenRound: m.round.number, DecisionDigest: digest[:],
-		SignedModelRound: m.freshness.signedModelRound,
+		SignedModelRound: m.freshness.signedModelRound, MayLackHistory: m.options.HasLostHistory && !m.freshness.hasBeenCurrent,
 	}
 }
 

@@ -37,8 +37,10 @@ type Progress struct {
 	DecisionDigest []byte `protobuf:"bytes,5,opt,name=decision_digest,json=decisionDigest,proto3" json:"decision_digest,omitempty"`
 	// The last round of which the sender has signed a model. Another node may already hold that certificate.
 	SignedModelRound uint64 `protobuf:"varint,6,opt,name=signed_model_round,json=signedModelRound,proto3" json:"signed_model_round,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender has lost its data directory, and has not been current since.
+	MayLackHistory bool `protobuf:"varint,15,opt,name=may_lack_history,json=mayLackHistory,proto3" json:"may_lack_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -111,6 +113,13 @@ func (x *Progress) GetSignedModelRound() uint64 {
 		return x.SignedModelRound
 	}
 	return 0
+}
+
+func (x *Progress) GetMayLackHistory() bool {
+	if x != nil {
+		return x.MayLackHistory
+	}
+	return false
 }
 
 // RoundCertificates holds either or both certificates of one round.
@@ -1077,7 +1086,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x11jinhollow.node.v2\"\xa2\x02\n" +
+	"node.proto\x12\x11jinhollow.node.v2\"\xcc\x02\n" +
 	"\bProgress\x12#\n" +
 	"\rdecided_round\x18\x01 \x01(\x04R\fdecidedRound\x12'\n" +
 	"\x0fcertified_round\x18\x02 \x01(\x04R\x0ecertifiedRound\x12\x1d\n" +
@@ -1085,7 +1094,8 @@ const file_node_proto_rawDesc = "" +
 	"open_round\x18\x03 \x01(\x04R\topenRound\x128\n" +
 	"\x15deadline_milliseconds\x18\x04 \x01(\rH\x00R\x14deadlineMilliseconds\x88\x01\x01\x12'\n" +
 	"\x0fdecision_digest\x18\x05 \x01(\fR\x0edecisionDigest\x12,\n" +
-	"\x12signed_model_round\x18\x06 \x01(\x04R\x10signedModelRoundB\x18\n" +
+	"\x12signed_model_round\x18\x06 \x01(\x04R\x10signedModelRound\x12(\n" +
+	"\x10may_lack_history\x18\x0f \x01(\bR\x0emayLackHistoryB\x18\n" +
 	"\x16_deadline_milliseconds\"E\n" +
 	"\x11RoundCertificates\x12\x1a\n" +
 	"\bdecision\x18\x01 \x01(\fR\bdecision\x12\x14\n" +

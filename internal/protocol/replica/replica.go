@@ -140,9 +140,10 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	}
 	r.forkers, r.handledRound = forkers{}, r.head.GetDecidedRound()
 	r.forkers.addEvidence(r.storage.ListEvidence())
-	factory, key := options.Factory, options.Key.Public()
+	factory, key, signerState := options.Factory, options.Key.Public(), r.storage.LoadSigner()
 	r.catchUp = factory.NewCatchUp(now, catchup.Options{
 		Key: key, Store: r.storage, Head: r.head, Random: options.Random, Bootstrap: options.Bootstrap, Tuning: r.timing,
+		HasLostHistory: signer.HasLostHistory(signerState.Record, options.Recovery),
 	})
 	r.dispersal = factory.NewDispersal(options.Random)
 	r.restoreMeasurements()
@@ -154,7 +155,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
 	r.relay = relay.New(r.storage, r.head.Config.NetworkID, r.timing)
 	r.updateRoster()
-	if err := r.restoreSigner(); err != nil {
+	if err := r.restoreSigner(signerState); err != nil {
 		return nil, err
 	}
 	return r, nil

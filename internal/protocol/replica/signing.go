@@ -14,8 +14,7 @@ import (
 )
 
 // restoreSigner repeats the checks of stored decisions that a crash may have interrupted.
-func (r *Replica) restoreSigner() error {
-	state := r.storage.LoadSigner()
+func (r *Replica) restoreSigner(state SignerState) error {
 	r.initialWALRound = state.LastWALRound
 	if state.Record != nil && state.Record.Participant != nil && r.roster.IsMember && !r.hasHadNumber(*state.Record.Participant) {
 		return fmt.Errorf("the data directory belongs to participant %d, but the key is that of participant %d",

@@ -45,6 +45,11 @@ func NewFirstRecord(networkID signing.Hash) Record {
 	return Record{NetworkID: networkID, Sessions: []certificate.Session{0}, StoppedSessions: []certificate.Session{0}}
 }
 
+// HasLostHistory reports whether the directory of record, which may be nil, is known to be empty or old. The override denies that.
+func HasLostHistory(record *Record, recovery Recovery) bool {
+	return recovery == RecoveryRestored || recovery == RecoveryAutomatic && (record == nil || record.Cause != "")
+}
+
 // storedRecord is the JSON form of a Record.
 type storedRecord struct {
 	Record

@@ -1,0 +1,13 @@
+# Two headers of an old round give no evidence
+
+Status: fixed
+
+**Found by** a model-run tester, on real processes of 0.5.0.
+
+**Symptom.** A lab submits two conflicting headers of a round that is 11 rounds old, in which it had published nothing. No node bans it.
+
+**Cause.** Headers of rounds that had left the memory were compared only with the stored ones, and not with each other.
+
+**Fix.** A full node keeps each lab's last 8 such headers, and compares a new one with them. A lab can evade that with 8 headers of other rounds in between, and gains nothing by it: the round is decided.
+
+**Test.** `TestTwoHeadersOfAnOldRoundAreEvidence`.
