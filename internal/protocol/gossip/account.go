@@ -16,7 +16,7 @@ const (
 	MaxSendBytesPerSecond = 4 << 20
 	// MaxResendBytesPerSecond bounds what it is sent beyond each item twice, whatever it requests.
 	MaxResendBytesPerSecond = 256 << 10
-	// RedundantBytesPerSecond and RedundantBurstBytes are free for its input that yields no new item, beyond each
+	// RedundantBytesPerSecond and RedundantBurstBytes are free for its unrequested input that yields no new item, beyond each
 	// item twice. They cover announcements and reconnections. Each full node has them, so a flooder gets n times as much.
 	RedundantBytesPerSecond = 4 << 10
 	RedundantBurstBytes     = 256 << 10
@@ -36,8 +36,8 @@ const (
 
 // account holds the budgets of one other full node.
 type account struct {
-	sent, resent, redundant resource.Bucket
-	// refundedItemBytes is the part of Round.itemBytes that resent and redundant have been refunded.
+	sent, resent, requested, redundant resource.Bucket
+	// refundedItemBytes is the part of Round.itemBytes that resent, requested and redundant have been refunded.
 	refundedItemBytes int
 	// conflictBytes is what refundConflict has refunded.
 	conflictBytes int
@@ -60,6 +60,7 @@ func (r *Round) getRedundantLimit() resource.Limit {
 func (r *Round) updateAccount(creator genesis.Creator) *account {
 	a := r.accounts[creator]
 	a.resent.Refund(float64(r.itemBytes - a.refundedItemBytes))
+	a.requested.Refund(float64(r.itemBytes - a.refundedItemBytes))
 	a.redundant.Refund(float64(r.itemBytes - a.refundedItemBytes))
 	a.refundedItemBytes = r.itemBytes
 	return a

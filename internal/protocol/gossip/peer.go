@@ -30,6 +30,7 @@ type peer struct {
 	// salt is that of its checksums, and ownSalt that of the checksums that it is sent.
 	salt, ownSalt uint64
 	keyLink
+	requestCredit
 
 	// Output for the next batch.
 	handshake            Batch_Handshake
@@ -66,6 +67,7 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
 		subscriptions: lattice.NewCreatorSet(r.creatorCount), keyLink: newKeyLink(len(r.config.Members)),
 		unsent: lattice.NewSet[int](streamCount), unannounced: lattice.NewSet[int](streamCount), unrequested: lattice.NewSet[int](streamCount),
+		requestCredit: requestCredit{requestedRuns: map[int]requestedRuns{}},
 	}
 	r.updateDelays(p)
 	r.peers = append(r.peers, p)

@@ -129,6 +129,7 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 		if r.isOverloadedNearDeadline() && r.graph.HasUnknownHeader(envelope) {
 			r.flushTimer.Arm(r.now)
 		}
+		r.refundRequestedItem(p, int(creator), sequence, len(envelope))
 		if r.recordDelivery(p, int(creator), sequence); !r.backlog.Push(p.creator, envelope) {
 			r.applyReceipt(p.creator, dag.Receipt{Duplicate: 1})
 		}
@@ -144,9 +145,11 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 		}
 	}
 	for _, reply := range batch.FetchReplies {
-		if !r.applyReceipt(p.creator, r.core.AddReply(r.now, p.creator, reply)) {
+		receipt := r.core.AddReply(r.now, p.creator, reply)
+		if !r.applyReceipt(p.creator, receipt) {
 			return errors.New("a fetch reply is invalid")
 		}
+		r.refundRequestedReply(p, len(reply)-receipt.FreeBytes)
 	}
 	if r.backlog.Len()+len(r.noteInbox) > 0 {
 		r.scheduleFlush()

@@ -121,6 +121,7 @@ func (r *Round) writeRequests(out *outbox) {
 		var heights heightList
 		for stream := range p.unrequested.All() {
 			heights.add(stream, r.getHeldHeight(stream))
+			p.addRequestedRun(stream)
 		}
 		clear(p.unrequested)
 		out.reserve(len(heights.pairs)).Requests = heights.pairs
@@ -179,6 +180,7 @@ func (r *Round) writeFetches(out *outbox) {
 		batch := out.reserve(len(request) + itemOverheadBytes)
 		batch.FetchRequests = append(batch.FetchRequests, request)
 	}
+	p.requestedReplyCount += len(p.fetchRequests)
 	p.sentProofCount, p.fetchRequests = len(r.forkProofs), nil
 	for ; len(p.unansweredFetches) > 0 && out.budget > 0; p.unansweredFetches = p.unansweredFetches[1:] {
 		reply, cost, err := r.graph.Serve(p.unansweredFetches[0])
