@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
 
 func TestOversizedMessageClosesTheLink(t *testing.T) {
@@ -112,5 +113,11 @@ func TestFrameIsReadAtItsLimitAndRefusedBeyond(t *testing.T) {
 				t.Errorf("a frame of kind %d and %d bytes gives error %v, and leaves %d bytes", kind, length, err, reader.Len())
 			}
 		}
+	}
+}
+
+func TestGossipKnowsTheLongestStallOfALink(t *testing.T) {
+	if stall := stallSweeps * defaultSweepInterval; stall > gossip.MaxLinkStall {
+		t.Errorf("a link survives a stall of %v, and gossip allows for %v", stall, gossip.MaxLinkStall)
 	}
 }

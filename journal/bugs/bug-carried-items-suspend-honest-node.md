@@ -15,4 +15,4 @@ got the carrier suspended at a node that connects late. Refusals and changes wer
 
 **Cost.** A flooder that puts an item into each event is throttled by the admission limit, and not suspended. No node can tell it from the victim of this attack.
 
-**Test.** `TestCarrierOfManyItemsIsNotReported`, with headers and with registrations.
+**Test.** `TestCarrierOfManyItemsIsNotReported`, with headers and with registrations. `TestFaultyMemberSeeds` finds the bug in 1 of 200 seeds.

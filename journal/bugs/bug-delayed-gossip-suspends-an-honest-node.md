@@ -1,13 +1,24 @@
 # Delayed gossip makes a node suspend an honest neighbour
 
-Status: open
+Status: fixed
 
-**Found by** a model-run check of new seeds at 600 simulated full nodes: one of the seven that finished.
+**Found by** a model-run check of new seeds at 600 simulated full nodes: one of the seven that finished. A model-run review found the cause.
 
-**Symptom.** In fault plan 5005, 5% of the messages are delayed by up to 15 s. At 88 s, before any other network fault, node 298 suspends the honest node 202. The simulator stops there, so the effect on the round is not known.
-A suspension costs that one link for the round and the four after it, and a stalled round releases it.
+**Symptom.** In fault plan 5005, 5% of the messages are delayed by up to 15 s. At 88 s node 298 suspends the honest node 202, which has exceeded its budget of redundant gossip by 376 kB.
 
-**Cause, in part.** Node 202 exceeded its budget of redundant gossip at one node by 376 kB, in five charges. Each byte costs 64, and 16 MiB suspend a peer. No message was invalid.
-Probably a delayed link delivered the replies to repairs that other neighbours had already answered. That is not traced. The seed fails in the same way on `7d46e877`.
+**Cause.** While a link stalls, the receiver repeats each repair three times. Every request rewinds the sender's cursor, so four copies arrive when the stall ends, and the receiver charged them as a flood.
+A correct sender may resend 4 MiB and 256 KiB/s, but the receiver tolerated 256 KiB and 4 KiB/s. With two nodes and 1.5 MB of notes, one stall cost 11 times what suspends a peer.
 
-**Test.** `TestDelayedGossipSuspendsNoHonestNode` is expected to fail. It runs on request, and takes 7 minutes and 10 GB.
+**Fix.** Requested bytes are not charged. Each request for a stream credits the link with one run of ascending sequences, and each fetch with one reply.
+A further bucket bounds those refunds by what a correct sender's own budget allows, with the 30 s for which a link can stall.
+
+| Option | Why not |
+|---|---|
+| Credit the number of items that the neighbour has announced | Its announcements are delayed too, so it answers with more |
+| Raise the budget to the sender's | Flooders that nobody has asked would [stay below it](../flooders.md) |
+| Lower the sender's budget to the receiver's | A restarted node would catch up at 4 KiB/s |
+
+**Cost.** A faulty neighbour that provokes requests can send 256 KiB/s of ascending sequences without a charge.
+
+**Tests.** `TestAnswersToRepairRequestsAreNotCharged`, `TestCorrectSenderIsNotChargedAfterRandomStalls` and `TestProvokedRequestsLeaveAFloodBounded`.
+`TestEveryLimitOfAReceiverCoversACorrectSender` compares the fixed limits. `TestDelayedGossipSuspendsNoHonestNode` runs the plan on request, in 7 minutes and 10 GB.

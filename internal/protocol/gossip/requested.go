@@ -9,8 +9,8 @@ import (
 
 // Requested bytes are never charged. A node repeats a request while the answer is delayed, and a correct neighbour answers each one.
 
-// maxLinkStall is the time without progress after which the transport closes a link. All that was sent in it may arrive at once.
-const maxLinkStall = 30 * time.Second
+// MaxLinkStall is the time without progress after which the transport closes a link. All that was sent in it may arrive at once.
+const MaxLinkStall = 30 * time.Second
 
 // requestCredit holds what one link has been asked for.
 type requestCredit struct {
@@ -37,7 +37,7 @@ func (c *requestCredit) addRequestedRun(stream int) {
 // getRequestedLimit covers all that a correct neighbour's budget lets it send. It bounds the gain of one that provokes requests.
 func (r *Round) getRequestedLimit() resource.Limit {
 	limit := r.getResendLimit()
-	limit.Burst += limit.Rate * maxLinkStall.Seconds()
+	limit.Burst += limit.Rate * MaxLinkStall.Seconds()
 	return limit
 }
 

@@ -91,7 +91,7 @@ func TestAnswersToRepairRequestsAreNotCharged(t *testing.T) {
 		for creator := 2; creator < len(l.nodes); creator++ {
 			test.addItems(l, creator, test.countNew)
 		}
-		l.runFor(maxLinkStall, true)
+		l.runFor(MaxLinkStall, true)
 		if l.runFor(10*time.Second, false); l.cost > 0 || l.receiver.itemBytes < l.sender.itemBytes || l.receiver.statistics.DuplicateItems == 0 {
 			t.Errorf("%s: the cost is %d, with %d of %d bytes and %d duplicates, expected no cost", name, l.cost,
 				l.receiver.itemBytes, l.sender.itemBytes, l.receiver.statistics.DuplicateItems)
@@ -113,7 +113,7 @@ func TestCorrectSenderIsNotChargedAfterRandomStalls(t *testing.T) {
 				l.sender.AddPeer(l.now, 0)
 			}
 			l.runFor(time.Duration(1+random.IntN(10))*10*time.Millisecond, false)
-			l.runFor(time.Duration(random.Int64N(int64(maxLinkStall))), true)
+			l.runFor(time.Duration(random.Int64N(int64(MaxLinkStall))), true)
 		}
 		if l.runFor(10*time.Second, false); l.cost > 0 {
 			t.Errorf("seed %d: the cost is %d, expected 0", seed, l.cost)

@@ -108,14 +108,12 @@ func TestVotingBoundHoldsAfterAnUnsentCut(t *testing.T) {
 // See journal/bugs/bug-delayed-gossip-suspends-an-honest-node.md.
 func TestDelayedGossipSuspendsNoHonestNode(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, `takes honest node \d+ for faulty: it is suspended`, func(t *testing.T) {
-		const seed = 5005
-		plan := NewPlan(seed, 600)
-		plan.FragmentCount, _ = drawFragmentSettings(seed)
-		if result := Run(plan, nil); result.Violation != nil {
-			t.Error(result.Violation)
-		}
-	})
+	const seed = 5005
+	plan := NewPlan(seed, 600)
+	plan.FragmentCount, _ = drawFragmentSettings(seed)
+	if result := Run(plan, nil); result.Violation != nil {
+		t.Error(result.Violation)
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
