@@ -58,7 +58,11 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 		}
 	}
 	base := g.loadReferences(selfParent)
-	absent, err := g.resolveParents(c, parentHashes, base)
+	absent, err := g.resolveParents(c, c.hints, parentHashes, base)
+	if absent.needsHashes && len(c.hints) > 0 {
+		// Any relay can add a false hint, which would otherwise cost a fetch.
+		absent, err = g.resolveParents(c, nil, parentHashes, base)
+	}
 	if err != nil || len(absent.positions) > 0 || absent.needsFetch() {
 		return nil, absent, err
 	}
@@ -111,7 +115,7 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 }
 
 // resolveParents sets g.parents to the candidate's other-parents, or returns what is absent.
-func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []reference) (absent dependencies, err error) {
+func (g *Graph) resolveParents(c *candidate, hints, parentHashes []byte, base []reference) (absent dependencies, err error) {
 	g.parents, g.parentHashes = g.parents[:0], g.parentHashes[:0]
 	if c.flags&flagParents == 0 {
 		return absent, nil
@@ -138,7 +142,6 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 	if len(absent.positions) > 0 {
 		return absent, nil
 	}
-	hints := c.hints
 	g.absentEvents = g.absentEvents[:0]
 	for index, parent := range positions {
 		creator, sequence := genesis.Creator(parent.creator), parent.sequence

@@ -226,6 +226,18 @@ func TestForkIsResolvedWithoutHintsOrWithFalseOnes(t *testing.T) {
 	}
 }
 
+// Hints are not signed, so any relay can add one. The correct copy then counts as a duplicate.
+func TestFalseHintWithoutAForkCostsNoFetch(t *testing.T) {
+	source, receiver := newTestNode(t), newTestNode(t)
+	parents := source.createChain(0, 1, 1)
+	child := source.create(Draft{Creator: 1, Parents: parents})
+	envelope := slices.Concat(child.envelope[:positionSize], []byte{0, 1}, make([]byte, hintSize), child.envelope[prefixSize:])
+	receiver.receiveEvents(0, parents...)
+	if receiver.receive(0, envelope); receiver.Find(child.ID) == nil {
+		t.Errorf("the child is not admitted: %d events pending", receiver.Len())
+	}
+}
+
 // A pending event with parents that never come must not block the event of that sequence on which others build.
 func TestDecoyDoesNotBlockItsSequence(t *testing.T) {
 	source, attacker, receiver := newTestNode(t), newTestNode(t), newTestNode(t)
