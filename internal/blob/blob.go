@@ -225,11 +225,3 @@ func (b *Buffer) GetContents() ([]byte, *merkle.Tree) {
 	}
 	return nil, nil
 }
-
-// ReadAt implements io.ReaderAt for a complete blob.
-func (b *Buffer) ReadAt(buffer []byte, offset int64) (int, error) {
-	if b.Storage != nil {
-		return b.Storage.ReadAt(buffer, offset)
-	}
-	return bytes.NewReader(b.data).ReadAt(buffer, offset)
-}

@@ -59,7 +59,7 @@ func (s *Store) finalizeModel(finalized aggregation.Model) {
 		s.rememberTree(stepped)
 		if round%s.getCheckpointInterval(round) == 0 {
 			s.keepCheckpointTrees(finalized)
-			s.storeCheckpoint(stepped)
+			s.storeCheckpoint(stepped, finalized.Hash == previous.Hash)
 		} else if next.Index != stepped.Index && finalized.Hash != previous.Hash {
 			s.storeCurrentFragment(stepped, Latest)
 		}
@@ -102,18 +102,17 @@ func (s *Store) writeCurrentFragment(checkpoint aggregation.Blob, id fileID) (is
 	return true, s.repeatUntilDurable(func() error { return s.writeFile(id, bytes.NewReader(state.GetCheckpoint())) })
 }
 
-// storeCheckpoint makes the model durable in whose round stepped is, and then prunes the files that it supersedes.
-func (s *Store) storeCheckpoint(stepped aggregation.Blob) {
-	round := stepped.Round
+// storeCheckpoint makes the model durable in whose round stepped is. It prunes first, because no kept model depends on the new
+// checkpoint, and the disk may have no space for it otherwise.
+func (s *Store) storeCheckpoint(stepped aggregation.Blob, isUnchanged bool) {
+	round, id := stepped.Round, fileID{Checkpoint, stepped.Round, stepped.Index}
+	s.pruneOrReport(round)
 	// Only the Load that produced the model can have stored it.
-	if !s.files.exists(fileID{Checkpoint, round, stepped.Index}) {
+	if isStored := s.files.exists(id) || isUnchanged && s.linkEqualFragment(id); !isStored {
 		s.storeCurrentFragment(stepped, Checkpoint)
 	}
 	if s.completeCheckpoint(round, verifyAndFetch); s.ctx.Err() != nil {
 		return
-	}
-	if err := s.pruneFiles(round); err != nil {
-		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
 	}
 	s.scrubNextModel()
 	// An aggregate is kept for too few rounds to get a turn, so each is checked once.

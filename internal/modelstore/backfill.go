@@ -133,8 +133,8 @@ func (s *Store) getBudgetCost(id fileID) float64 {
 
 // listMissingPins returns the files that the required pins and the incomplete ones lack. Peers keep an approval when its signer loses its disk.
 func (s *Store) listMissingPins(requiredRounds []uint64) (missing []fileID) {
-	pinnedRounds, _ := s.ListPins()
-	for _, round := range slices.Concat(requiredRounds, pinnedRounds) {
+	incompleteRounds, _ := s.ListIncompletePins()
+	for _, round := range slices.Concat(requiredRounds, incompleteRounds) {
 		missing = append(missing, s.listAbsentFragments(Pinned, round)...)
 	}
 	return missing
@@ -153,41 +153,62 @@ func (s *Store) listMissingHandoverFiles(config *genesis.Config, round uint64) [
 
 // listMissingFiles returns the files that pruneFiles would have kept through round and that are not stored, most durable first.
 func (s *Store) listMissingFiles(round uint64) []fileID {
-	stored, err := s.listCheckpoints()
-	if err != nil {
+	checkpointRound := aggregation.RoundDownToCheckpoint(s.genesis, round)
+	stored, checkpointsError := s.listCheckpoints()
+	pauses, pausesError := s.history.listPauses(checkpointRound)
+	if checkpointsError != nil || pausesError != nil {
 		return nil
 	}
-	base, checkpointRound := aggregation.GetOldestServedCheckpoint(s.genesis, round), aggregation.RoundDownToCheckpoint(s.genesis, round)
-	firstRecentRound := aggregation.RoundDownToCheckpoint(s.genesis, checkpointRound-min(checkpointRound, s.getRecentCount(round)))
-	// The checkpoint of a rollback or a skip can be a later base, and pruneFiles treats all before it as old.
-	firstRecentRound = max(firstRecentRound, s.findRecentBase(stored, checkpointRound))
-	pauses := s.history.listPauses(checkpointRound)
-	candidates := listRetainableCheckpoints(base, aggregation.GetCheckpointInterval(s.genesis), pauses)
+	windows := modelWindows{s.getExpectedWindow(stored, round)}
+	if lastTrainedRound, isPaused := pauses.findLastTrainedRound(); isPaused {
+		windows = slices.Insert(windows, 0, s.getExpectedWindow(stored, lastTrainedRound))
+	}
+	candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(s.genesis, round), aggregation.GetCheckpointInterval(s.genesis), pauses)
 
 	// Peers may have pruned any candidate, so only the stored ones that retention prefers to it count against the budget.
 	missing, freeCount := s.listFragments(Checkpoint, 0), s.getMaxOldCount(round)
 	for _, checkpoint := range pruneCheckpoints(candidates, checkpointRound, uint64(len(s.fragments)), pauses, len(candidates)) {
-		if isOld := checkpoint < firstRecentRound; isOld && slices.Contains(stored, checkpoint) {
+		if isOld := !windows.hasCheckpoint(checkpoint); isOld && slices.Contains(stored, checkpoint) {
 			freeCount--
 		} else if !isOld || freeCount > 0 {
 			missing = append(missing, s.listFragments(Checkpoint, checkpoint)...)
 		}
 	}
-	for recent := max(base, 1); recent <= round; recent++ {
-		aggregate, err := s.getCertifiedBlob(newAggregateID(recent))
+	for _, window := range windows {
+		missing = append(missing, s.listServedFiles(window.lastRound)...)
+	}
+	missing = slices.DeleteFunc(missing, s.files.exists)
+	for _, window := range windows {
+		missing = append(missing, s.listMissingOfLastInterval(window.base, aggregation.GetOldestServedCheckpoint(s.genesis, window.lastRound))...)
+	}
+	return missing
+}
+
+// getExpectedWindow returns the window that ends with lastRound at a full node which lacks no file.
+func (s *Store) getExpectedWindow(storedCheckpoints []uint64, lastRound uint64) modelWindow {
+	prunedRound := aggregation.RoundDownToCheckpoint(s.genesis, lastRound)
+	base := aggregation.RoundDownToCheckpoint(s.genesis, prunedRound-min(prunedRound, s.getRecentCount(lastRound)))
+	// The checkpoint of a rollback or a skip can be a later base, and pruneFiles treats all before it as old.
+	return modelWindow{max(base, s.findRecentBase(storedCheckpoints, prunedRound)), lastRound}
+}
+
+// listServedFiles returns the files that every full node serves after lastRound.
+func (s *Store) listServedFiles(lastRound uint64) (ids []fileID) {
+	base := aggregation.GetOldestServedCheckpoint(s.genesis, lastRound)
+	for round := max(base, 1); round <= lastRound; round++ {
+		aggregate, err := s.getCertifiedBlob(newAggregateID(round))
 		if err != nil {
 			continue
 		}
-		if recent > base && !aggregate.Root.IsZero() {
-			missing = append(missing, newAggregateID(recent))
+		if round > base && !aggregate.Root.IsZero() {
+			ids = append(ids, newAggregateID(round))
 		}
 		// A rollback or a skip has a checkpoint in place of an aggregate.
-		if recent%aggregation.GetCheckpointInterval(s.genesis) == 0 || aggregate.Root.IsZero() {
-			missing = append(missing, s.listFragments(Checkpoint, recent)...)
+		if round%aggregation.GetCheckpointInterval(s.genesis) == 0 || aggregate.Root.IsZero() {
+			ids = append(ids, s.listFragments(Checkpoint, round)...)
 		}
 	}
-	missing = slices.DeleteFunc(missing, s.files.exists)
-	return append(missing, s.listMissingOfLastInterval(firstRecentRound, base)...)
+	return ids
 }
 
 // listMissingOfLastInterval covers the models from firstRound to lastRound, which only Retention.ModelRounds keeps. It returns the

@@ -1,7 +1,7 @@
 package modelstore
 
 import (
-	"bufio"
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -96,8 +96,47 @@ func (s *Store) storeDownload(id fileID, held *heldBlob) error {
 	return s.files.copy(id, held.newReader())
 }
 
+// newReader returns the contents of a complete blob. Those of a file are verified again, and damage gives a sourceError.
 func (h *heldBlob) newReader() io.Reader {
-	return bufio.NewReaderSize(io.NewSectionReader(h, 0, h.Layout.Size), aggregation.ChunkBytes)
+	data, tree := h.GetContents()
+	if h.file == nil {
+		return bytes.NewReader(data)
+	}
+	return &downloadReader{file: h.file, section: section{layout: h.Layout, tree: tree}}
+}
+
+type downloadReader struct {
+	file *downloadFile
+	section
+	nextChunkIndex int
+	// unread is the rest of the chunk in buffer.
+	buffer, unread []byte
+}
+
+func (r *downloadReader) Read(buffer []byte) (int, error) {
+	if index := r.nextChunkIndex; len(r.unread) == 0 {
+		if index == r.layout.GetChunkCount() {
+			return 0, io.EOF
+		}
+		start, end := r.layout.GetChunkRange(index)
+		r.buffer = slices.Grow(r.buffer[:0], int(end-start))[:end-start]
+		leaf, err := r.readChunk(r.file, index, r.buffer)
+		if err == nil && leaf != r.tree.Leaves()[index] {
+			err = fmt.Errorf("the disk has damaged chunk %d of %s", index, r.file.name)
+		}
+		if err != nil {
+			return 0, sourceError{err}
+		}
+		r.unread, r.nextChunkIndex = r.buffer, index+1
+	}
+	count := copy(buffer, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+// WriteTo writes whole chunks, where io.Copy would write 32 KiB at a time.
+func (r *downloadReader) WriteTo(writer io.Writer) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{writer}, struct{ io.Reader }{r}, make([]byte, aggregation.ChunkBytes))
 }
 
 // retryFailedWrite returns an error while the blob's file refuses a chunk that it has refused before.

@@ -80,3 +80,40 @@ func TestDeferredRoundsTouchNoFragment(t *testing.T) {
 		}
 	})
 }
+
+func TestLoadReportsADownloadThatTheDiskHasDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round = aggregation.CheckpointCycles
+		run, fileSystem := newTestRun(1, round, nil), memoryfs.New()
+		node, id := run.startNode(t, 4, fileSystem, round), run.rounds[round].GetCheckpoint(0)
+		damageFile(fileSystem, node.downloadFragment(id).file.name)
+		load := aggregation.Jobs{Load: &aggregation.Load{Round: round, Source: run.rounds[round].Model}}
+		missing, _ := errors.AsType[*aggregation.MissingFragmentsError](node.runJob(load))
+		if rounds := must(node.files.List(Checkpoint)); !slices.Equal(missing.Damaged, []aggregation.Blob{id}) || len(rounds) > 0 {
+			t.Fatalf("the Load reports the damaged downloads %v and keeps checkpoints %v, expected %v and none", missing.Damaged, rounds, id)
+		}
+		node.Execute(&aggregation.Jobs{Releases: missing.Damaged})
+		node.downloadFragment(id)
+		must(0, node.runJob(load))
+		node.finalizeRound(run.rounds[round])
+		node.requireModels(round)
+	})
+}
+
+func TestPinRefusesADownloadThatTheDiskHasDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pinnedRound, lastRound = 8, 28
+		run := newTestRun(1, lastRound, nil)
+		fileSystem := run.newDisk()
+		node, peer := run.startNode(t, 4, fileSystem, 0), run.startNode(t, 0, run.newDisk(), 0)
+		node.advanceTo(lastRound)
+		peer.advanceTo(lastRound)
+		node.peer.Store(peer)
+		damageFile(fileSystem, node.downloadFragment(run.rounds[pinnedRound].GetCheckpoint(0)).file.name)
+		if err, pins := node.Pin(node.ctx, pinnedRound), must(node.ListPins()); err == nil || len(pins) > 0 {
+			t.Fatalf("Pin gives error %v and the pins %v, expected an error and none", err, pins)
+		}
+		must(0, node.Pin(node.ctx, pinnedRound))
+		node.requireModels(pinnedRound)
+	})
+}

@@ -75,7 +75,7 @@ type Files struct {
 	fileSystem store.FS
 	// writeSlots admits one writer per kind, so that a pin never delays an aggregate.
 	writeSlots map[Kind]chan struct{}
-	// removedPins holds the rounds for which removePin has followed the last allowPin. The write slot of Pinned guards it.
+	// removedPins holds the rounds for which removePinIf has followed the last allowPin. The write slot of Pinned guards it.
 	removedPins map[uint64]bool
 }
 
@@ -133,7 +133,7 @@ func (f *Files) listRounds(fragmentCount int, kinds ...Kind) (rounds []uint64, _
 func (f *Files) runWrite(kind Kind, round uint64, write func() error) error {
 	defer f.acquireWriteSlot(kind)()
 	if kind == Pinned && f.removedPins[round] {
-		return fmt.Errorf("the pin of round %d is %w: it was removed meanwhile", round, ErrUnavailable)
+		return newRemovedPinError(round)
 	}
 	if err := write(); err != nil {
 		return fmt.Errorf("store %s of round %d: %w", kind, round, err)
@@ -159,16 +159,6 @@ func (f *Files) link(source string, id fileID) error {
 func (f *Files) acquireWriteSlot(kind Kind) (release func()) {
 	f.writeSlots[kind] <- struct{}{}
 	return func() { <-f.writeSlots[kind] }
-}
-
-// removePin deletes the files of a pin, and refuses to store any until allowPin.
-func (f *Files) removePin(round uint64, remove func() error) error {
-	defer f.acquireWriteSlot(Pinned)()
-	err := remove()
-	if err == nil {
-		f.removedPins[round] = true
-	}
-	return err
 }
 
 func (f *Files) allowPin(round uint64) {

@@ -30,6 +30,12 @@ func (l *leases) renewLease(config *genesis.Config, blobRound, certifiedRound ui
 	l.servedRounds[blobRound] = certifiedRound
 }
 
+func (l *leases) clear() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	clear(l.servedRounds)
+}
+
 // listLeasedRounds returns the rounds that peers still need in round.
 func (l *leases) listLeasedRounds(config *genesis.Config, round uint64) []uint64 {
 	l.mutex.Lock()

@@ -50,7 +50,8 @@ func (s *Store) startLoad(job aggregation.Load) {
 
 // loadModel stores every fragment of the source of job as the checkpoint of its round, and reads that of the next round.
 func (s *Store) loadModel(job aggregation.Load, downloads []*heldBlob, heldRound uint64) (genesis.FragmentHashes, error) {
-	if abandonedRound := s.load.job.Round; s.load.job != job {
+	abandonedRound, isNewJob := s.load.job.Round, s.load.job != job
+	if isNewJob {
 		s.load = unfinishedLoad{job, make([]bool, len(s.fragments))}
 		// Otherwise a link that is too slow to finish any checkpoint would fill the disk.
 		if abandonedRound > heldRound && abandonedRound != job.Round {
@@ -62,7 +63,8 @@ func (s *Store) loadModel(job aggregation.Load, downloads []*heldBlob, heldRound
 			continue
 		}
 		id := fileID{Checkpoint, job.Source.Round, held.id.Index}
-		if err := s.repeatUntilDurable(func() error { return s.storeDownload(id, held) }); err != nil {
+		err := s.repeatUntilDurable(func() error { return s.storeDownload(id, held) })
+		if _, isDamaged := errors.AsType[sourceError](err); err != nil && !isDamaged {
 			return "", err
 		}
 	}
@@ -72,7 +74,18 @@ func (s *Store) loadModel(job aggregation.Load, downloads []*heldBlob, heldRound
 			missing.Indexes = append(missing.Indexes, index)
 		}
 	}
+	for _, held := range downloads {
+		if !s.load.isStored[held.id.Index] && s.ctx.Err() == nil {
+			id := fileID{Checkpoint, job.Source.Round, held.id.Index}
+			s.options.Logger.Warn("a downloaded fragment is damaged; fetching it again", "file", id)
+			missing.Damaged = append(missing.Damaged, held.id)
+			_ = s.removeFiles(id) // The next download replaces it.
+		}
+	}
 	if len(missing.Indexes) > 0 {
+		if isNewJob { // The download may need the space of the models from before an outage.
+			s.pruneOrReport(job.Round)
+		}
 		s.options.Logger.Info("fetching a checkpoint", "round", job.Source.Round, "stored_fragments", len(s.fragments)-len(missing.Indexes), "fragments", len(s.fragments))
 		return "", missing
 	}

@@ -14,9 +14,21 @@ import (
 var ErrInvalidCheckpoint = errors.New("invalid checkpoint")
 
 // Pin durably stores the checkpoint of round and exempts it from retention. It asks the peers for a checkpoint that
-// this node has pruned or never had. After an error the pin may have some fragments, and backfillFiles adds the others.
+// this node has pruned or never had. After an error no part of a new pin remains.
 func (s *Store) Pin(ctx context.Context, round uint64) error {
 	s.files.allowPin(round)
+	isNew := len(s.listAbsentFragments(Pinned, round)) == len(s.fragments)
+	err := s.storePin(ctx, round)
+	if isComplete := len(s.listAbsentFragments(Pinned, round)) == 0; err == nil && !isComplete {
+		return newRemovedPinError(round)
+	} else if err != nil && isNew && !isComplete {
+		// A concurrent call may complete the pin before this one has the write slot.
+		return errors.Join(err, s.removePinIf(round, func() bool { return len(s.listAbsentFragments(Pinned, round)) > 0 }))
+	}
+	return err
+}
+
+func (s *Store) storePin(ctx context.Context, round uint64) error {
 	for _, id := range s.listFragments(Pinned, round) {
 		err := s.storeFragment(ctx, id, verifyAndFetch)
 		if errors.Is(err, ErrPruned) {
@@ -55,6 +67,21 @@ func (s *Store) RestorePin(round uint64, file io.Reader) error {
 }
 
 // Unpin deletes the pinned checkpoint of round, if there is one. A download that is in progress does not restore it.
-func (s *Store) Unpin(round uint64) error {
-	return s.files.removePin(round, func() error { return s.removeFiles(s.listFragments(Pinned, round)...) })
+func (s *Store) Unpin(round uint64) error { return s.removePinIf(round, func() bool { return true }) }
+
+// removePinIf durably deletes the files of a pin, and refuses to store any until allowPin. It calls isRemoved with the write slot.
+func (s *Store) removePinIf(round uint64, isRemoved func() bool) error {
+	defer s.files.acquireWriteSlot(Pinned)()
+	if !isRemoved() {
+		return nil
+	}
+	if err := s.removeFiles(s.listFragments(Pinned, round)...); err != nil {
+		return err
+	}
+	s.files.removedPins[round] = true
+	return s.options.FS.SyncDirectory(directory)
+}
+
+func newRemovedPinError(round uint64) error {
+	return fmt.Errorf("the pin of round %d is %w: it was removed meanwhile", round, ErrUnavailable)
 }

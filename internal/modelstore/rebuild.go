@@ -47,8 +47,37 @@ func (s *Store) copyFragment(ctx context.Context, checkpoint aggregation.Blob, i
 	return s.writeFile(id, bufio.NewReaderSize(reader.newSection(), model.CheckpointChunkSize))
 }
 
-// ListPins returns the rounds that have a pin, even an incomplete one, in ascending order.
-func (s *Store) ListPins() ([]uint64, error) { return s.files.List(Pinned) }
+// linkEqualFragment makes id a name of an intact file with the same certified contents, so that a pause needs no disk space.
+func (s *Store) linkEqualFragment(id fileID) (isLinked bool) {
+	expected, err := s.getCertifiedBlob(id)
+	if err != nil {
+		return false
+	}
+	stored, _ := s.files.listFiles(Checkpoint, Latest)
+	for _, other := range slices.Backward(stored) {
+		if other.fragment != id.fragment || other == id {
+			continue
+		}
+		if certified, _ := s.getCertifiedBlob(other); certified.Root == expected.Root {
+			file := &storedFragment{store: s, verification: verifyAll}
+			file.base, _ = file.openFirst(other)
+			isLinked = file.linkAs(id)
+			if file.close(); isLinked {
+				break
+			}
+		}
+	}
+	return isLinked
+}
+
+// ListPins returns the rounds that have a pin of every fragment, in ascending order.
+func (s *Store) ListPins() ([]uint64, error) { return s.files.listRounds(len(s.fragments), Pinned) }
+
+// ListIncompletePins returns the rounds whose pin lacks a fragment, after a crash or the loss of a file. backfillFiles completes them if it can.
+func (s *Store) ListIncompletePins() ([]uint64, error) {
+	rounds, err := s.files.List(Pinned)
+	return slices.DeleteFunc(rounds, func(round uint64) bool { return len(s.listAbsentFragments(Pinned, round)) == 0 }), err
+}
 
 // ListModels returns the rounds whose model the files give, in ascending order. It omits the aggregates that only a
 // lease keeps.
@@ -56,13 +85,15 @@ func (s *Store) ListModels() ([]uint64, error) {
 	rounds, roundsError := s.files.listRounds(len(s.fragments), checkpointKinds...)
 	checkpoints, checkpointsError := s.listCheckpoints()
 	aggregates, aggregatesError := s.files.List(Aggregate)
-	windows := s.listModelWindows(checkpoints, slices.Max(append(checkpoints, 0)))
+	prunedRound := aggregation.RoundDownToCheckpoint(s.genesis, slices.Max(append(checkpoints, 0)))
+	pauses, pausesError := s.history.listPauses(prunedRound)
+	windows := s.listModelWindows(checkpoints, prunedRound, pauses)
 	for _, round := range aggregates {
 		if index, isListed := slices.BinarySearch(rounds, round); windows.hasAggregate(round) && !isListed && index > 0 && rounds[index-1] == round-1 {
 			rounds = slices.Insert(rounds, index, round)
 		}
 	}
-	return rounds, errors.Join(roundsError, checkpointsError, aggregatesError)
+	return rounds, errors.Join(roundsError, checkpointsError, aggregatesError, pausesError)
 }
 
 // listCheckpoints returns the rounds that have a Checkpoint of every fragment, in ascending order.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,8 @@ type testRound struct {
 	// parts is nil if the round has returned to sourceRound.
 	parts       []*heldBlob
 	sourceRound uint64
+	// amendment is that of the round's decision.
+	amendment string
 }
 
 // newTestRun returns lastRound rounds. sourceRounds maps each skip and rollback to the round whose model it takes.
@@ -74,16 +77,15 @@ func newTestRunOf(tensors []genesis.Tensor, lastRound uint64, sourceRounds map[u
 		for index, slice := range fragment.Slices {
 			values = append(values, weights[slice.Start:][:fragment.Tensors[index].ElementCount()]...)
 		}
-		initial.states = append(initial.states, must(model.NewState(genesis.ProtocolVersion, fragment.Tensors, values)))
+		initial.states = append(initial.states, must(model.NewState(config.Settings.ProtocolVersion, fragment.Tensors, values)))
 	}
 	run.initialFile, run.rounds = file.Bytes(), []testRound{initial}
 	for number := uint64(1); number <= lastRound; number++ {
 		if source, isLoaded := sourceRounds[number]; isLoaded {
-			run.rounds = append(run.rounds, testRound{aggregation.NewModel(number, run.rounds[source].Fragments), run.rounds[source].states, nil, source})
+			run.rounds = append(run.rounds, run.newLoadedRound(source))
 			continue
 		}
-		previous, rules, index := run.rounds[number-1], newRules(config, number), config.FragmentIndex(number)
-		round, pieces := testRound{states: slices.Clone(previous.states)}, make([][]model.Piece, availability.GetStripeCount(config))
+		rules, pieces := newRules(config, number), make([][]model.Piece, availability.GetStripeCount(config))
 		for participant := range genesis.Participant(len(config.Members)) {
 			for stripe, piece := range must(rules.Layout.Encode(generateValues(rules.Layout.GetParameterCount()))) {
 				pieces[stripe] = append(pieces[stripe], model.Piece{Participant: participant, ReaderAt: bytes.NewReader(piece)})
@@ -91,18 +93,34 @@ func newTestRunOf(tensors []genesis.Tensor, lastRound uint64, sourceRounds map[u
 		}
 		var results [][]byte
 		for stripe := range pieces {
-			id := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(stripe), Round: number}
 			results = append(results, must(rules.AggregateStripe(stripe, pieces[stripe], "")))
-			buffer := blob.Wrap(GetLayout(config, id), results[stripe])
-			id.Root = buffer.Root
-			round.parts = append(round.parts, &heldBlob{Buffer: buffer, id: id})
 		}
-		round.states[index] = previous.states[index].Clone()
-		must(0, round.states[index].Apply(results, model.NewStep(config, nil)))
-		round.Model = aggregation.NewModel(number, previous.Fragments.With(index, round.states[index].GetHash()))
-		run.rounds = append(run.rounds, round)
+		run.rounds = append(run.rounds, run.newSteppedRound(config, results))
 	}
 	return run
+}
+
+// newLoadedRound returns the next round, which is a skip or a rollback.
+func (r *testRun) newLoadedRound(sourceRound uint64) testRound {
+	source := r.rounds[sourceRound]
+	return testRound{Model: aggregation.NewModel(uint64(len(r.rounds)), source.Fragments), states: source.states, sourceRound: sourceRound}
+}
+
+// newSteppedRound returns the next round, which applies results.
+func (r *testRun) newSteppedRound(config *genesis.Config, results [][]byte) testRound {
+	number := uint64(len(r.rounds))
+	previous, index := r.rounds[number-1], config.FragmentIndex(number)
+	round := testRound{states: slices.Clone(previous.states)}
+	for stripe, result := range results {
+		id := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(stripe), Round: number}
+		buffer := blob.Wrap(GetLayout(config, id), result)
+		id.Root = buffer.Root
+		round.parts = append(round.parts, &heldBlob{Buffer: buffer, id: id})
+	}
+	round.states[index] = previous.states[index].Clone()
+	must(0, round.states[index].Apply(results, model.NewStep(config, nil)))
+	round.Model = aggregation.NewModel(number, previous.Fragments.With(index, round.states[index].GetHash()))
+	return round
 }
 
 func (r testRound) listParts() (ids []aggregation.Blob) {
@@ -112,7 +130,7 @@ func (r testRound) listParts() (ids []aggregation.Blob) {
 	return ids
 }
 
-// testNode drives a Store as package aggregation does. No peer supplies a file.
+// testNode drives a Store as package aggregation does. Only peer, which may be nil, supplies files.
 type testNode struct {
 	aggregation.JobHandler
 	*Store
@@ -123,6 +141,7 @@ type testNode struct {
 	round   uint64
 	results chan error
 	hashes  genesis.FragmentHashes
+	peer    atomic.Pointer[testNode]
 }
 
 func (r *testRun) newDisk() *memoryfs.FS {
@@ -162,7 +181,50 @@ func (n *testNode) stop() {
 	n.chain.Close()
 }
 
-func (n *testNode) Retrieve(_ time.Duration, target aggregation.Blob) { n.finishRetrieval(target, nil) }
+func (n *testNode) Retrieve(_ time.Duration, target aggregation.Blob) {
+	var ids []aggregation.Blob
+	peer := n.peer.Load()
+	switch {
+	case peer == nil:
+	case target.Kind == aggregation.BlobCheckpoint && slices.ContainsFunc(peer.listFragmentFiles(target.Round, target.Index), peer.files.exists):
+		n.downloadFragment(target)
+		ids = append(ids, target)
+	case target.Kind == aggregation.BlobManifest && peer.files.exists(newAggregateID(target.Round)):
+		for _, part := range n.run.rounds[target.Round].parts {
+			n.setBuffer(part.id, &heldBlob{Buffer: part.Buffer, id: part.id})
+			ids = append(ids, part.id)
+		}
+	}
+	n.finishRetrieval(target, ids)
+	n.Execute(&aggregation.Jobs{Releases: ids})
+}
+
+// downloadFragment completes the download of id.
+func (n *testNode) downloadFragment(id aggregation.Blob) *heldBlob {
+	state, held := n.run.rounds[id.Round].states[id.Index], n.requireBuffer(id)
+	served := blob.Wrap(state.GetBlob(), state.GetCheckpoint())
+	for chunk := range served.Layout.GetChunkCount() {
+		must(0, held.AddChunk(chunk, must(serveFromBuffer(served, chunk))))
+	}
+	return held
+}
+
+// loadModel makes the model of sourceRound that of round, and downloads the fragments that the node lacks.
+func (n *testNode) loadModel(round, sourceRound uint64) error {
+	source := n.run.rounds[sourceRound].Model
+	jobs := aggregation.Jobs{Load: &aggregation.Load{Round: round, Source: source}}
+	err := n.runJob(jobs)
+	missing, isMissing := errors.AsType[*aggregation.MissingFragmentsError](err)
+	if !isMissing || n.peer.Load() == nil {
+		return err
+	}
+	var downloads []aggregation.Blob
+	for _, index := range missing.Indexes {
+		downloads = append(downloads, n.downloadFragment(source.GetCheckpoint(index)).id)
+	}
+	defer n.Execute(&aggregation.Jobs{Releases: downloads})
+	return n.runJob(jobs)
+}
 
 func (n *testNode) HandleModel(_ time.Duration, hashes genesis.FragmentHashes, _ certificate.Optional[certificate.Standings], err error) {
 	n.hashes = hashes
@@ -174,7 +236,7 @@ func (n *testNode) certifyRound(number uint64) {
 	if number <= head.CertifiedRound {
 		return
 	}
-	decision := head.GetRoundContext().NewDecision(make(certificate.Table, len(head.Config.Members)), "", signing.Hash{})
+	decision := head.GetRoundContext().NewDecision(make(certificate.Table, len(head.Config.Members)), round.amendment, signing.Hash{})
 	statement := certificate.ModelStatement{NetworkID: head.Config.NetworkID, Round: number, DecisionDigest: decision.Statement.Digest()}
 	if statement.SetFragmentHashes(round.Fragments); round.parts != nil {
 		statement.AggregateRoot = aggregation.ComputeAggregateRoot(head.Config, round.listParts())
@@ -210,11 +272,13 @@ func (n *testNode) advanceTo(lastRound uint64) {
 	n.t.Helper()
 	for n.round < lastRound {
 		round := n.run.rounds[n.round+1]
-		jobs := aggregation.Jobs{Step: &aggregation.Step{Round: round.Round, Parts: round.listParts()}}
+		var err error
 		if round.parts == nil {
-			jobs = aggregation.Jobs{Load: &aggregation.Load{Round: round.Round, Source: n.run.rounds[round.sourceRound].Model}}
+			err = n.loadModel(round.Round, round.sourceRound)
+		} else {
+			err = n.runJob(aggregation.Jobs{Step: &aggregation.Step{Round: round.Round, Parts: round.listParts()}}, round.parts...)
 		}
-		if err := n.runJob(jobs, round.parts...); err != nil {
+		if err != nil {
 			n.t.Fatalf("round %d: %v", round.Round, err)
 		}
 		n.finalizeRound(round)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
@@ -68,13 +69,25 @@ func (s *Store) finishRetrieval(target aggregation.Blob, ids []aggregation.Blob)
 			return
 		}
 		for id := range pending.errors {
-			var readers []io.Reader
-			for _, held := range blobs {
-				readers = append(readers, held.newReader())
-			}
-			pending.errors[id] = s.writeFile(id, io.MultiReader(readers...))
+			pending.errors[id] = s.storeRetrieval(id, blobs)
 		}
 	})
+}
+
+// storeRetrieval stores a fragment's download, or the parts of an aggregate.
+func (s *Store) storeRetrieval(id fileID, blobs []*heldBlob) error {
+	if id.kind == Aggregate {
+		var parts []*blob.Buffer
+		for _, held := range blobs {
+			parts = append(parts, held.Buffer)
+		}
+		return s.writeAggregate(id.round, parts)
+	}
+	// The disk may have damaged a chunk since its arrival.
+	if _, err := io.Copy(io.Discard, blobs[0].newReader()); err != nil {
+		return err
+	}
+	return s.storeDownload(id, blobs[0])
 }
 
 // suspectFile queues id for repairFiles, unless it is queued. If the queue is full, the next use or scrub of id does.
@@ -149,6 +162,9 @@ func (s *Store) repairFile(id fileID) error {
 // replaceFile rebuilds id from the other files, or else fetches it.
 func (s *Store) replaceFile(ctx context.Context, id fileID) error {
 	if id.kind != Aggregate {
+		if s.linkEqualFragment(id) {
+			return nil
+		}
 		if err := s.storeFragment(ctx, id, verifyAndFetch); !errors.Is(err, ErrPruned) {
 			return err
 		}

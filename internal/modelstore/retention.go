@@ -3,6 +3,7 @@ package modelstore
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -77,9 +78,9 @@ type modelWindows []modelWindow
 
 // listModelWindows returns the window of the recent rounds. During a pause it also returns the one from before the
 // pause, whose models are the candidates of a rollback.
-func (s *Store) listModelWindows(checkpoints []uint64, round uint64) modelWindows {
+func (s *Store) listModelWindows(checkpoints []uint64, round uint64, pauses pauses) modelWindows {
 	windows := modelWindows{{s.findRecentBase(checkpoints, round), math.MaxUint64}}
-	if lastRound, isPaused := s.history.listPauses(round).findLastTrainedRound(); isPaused {
+	if lastRound, isPaused := pauses.findLastTrainedRound(); isPaused {
 		lastPrunedRound := lastRound - lastRound%s.getCheckpointInterval(lastRound)
 		windows = append(windows, modelWindow{s.findRecentBase(checkpoints, lastPrunedRound), lastRound})
 	}
@@ -128,7 +129,12 @@ func (s *Store) pruneFiles(round uint64) error {
 	if err != nil {
 		return err
 	}
-	windows, lastFullRound, pauses := s.listModelWindows(complete, round), s.findLastFullRound(round), s.history.listPauses(round)
+	pauses, err := s.history.listPauses(round)
+	if err != nil { // The disk works, and the archive's repair precedes a later call.
+		s.options.Logger.Warn("keep all models until the archive is repaired", "error", err)
+		return nil
+	}
+	windows, lastFullRound := s.listModelWindows(complete, round, pauses), s.findLastFullRound(round)
 	isRecent := func(checkpoint uint64) bool { return checkpoint == 0 || windows.hasCheckpoint(checkpoint) }
 	selectKept := func(old []uint64) []uint64 {
 		retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
@@ -154,27 +160,37 @@ func (s *Store) pruneFiles(round uint64) error {
 	return err
 }
 
+// pruneOrReport calls pruneFiles for the last round up to round in which full nodes prune, and reports a failure.
+func (s *Store) pruneOrReport(round uint64) {
+	if err := s.pruneFiles(aggregation.RoundDownToCheckpoint(s.genesis, round)); err != nil {
+		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
+	}
+}
+
+// FreeSpace ends the leases, for which EstimateDiskBytes leaves no space, and deletes all files that Retention does not keep.
+// A node whose disk is full finalizes no round, and so would do neither.
+func (s *Store) FreeSpace() error {
+	s.leases.clear()
+	return s.pruneFiles(aggregation.RoundDownToCheckpoint(s.genesis, s.options.Chain.GetHead().CertifiedRound))
+}
+
 // pruneCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
-// that grow with their age. Those that are farthest from their deletion come first, and those of a pause that still lasts
+// that grow with their age. Those that are farthest from their deletion come first, and the redundant ones of pauses
 // come last. The choice depends only on certified history, so all full nodes keep the same ones.
 func pruneCheckpoints(checkpoints []uint64, round, fragmentCount uint64, pauses pauses, maxCount int) []uint64 {
 	getRelativeAge := func(checkpoint uint64) float64 {
-		unit := fragmentCount
-		if cycleCount := checkpoint / fragmentCount; checkpoint%fragmentCount == 0 {
-			unit *= cycleCount & -cycleCount
-		}
-		return float64(pauses.getAge(checkpoint, round)) / float64(unit)
+		cycleCount := checkpoint / fragmentCount
+		return float64(pauses.getAge(checkpoint, round)) / float64(fragmentCount*(cycleCount&-cycleCount))
 	}
-	lastTrainedRound, isPaused := pauses.findLastTrainedRound()
 	getRank := func(checkpoint uint64) float64 {
-		if isPaused && checkpoint > lastTrainedRound {
+		if pauses.isRedundant(checkpoint, fragmentCount) {
 			return maxRelativeAge + getRelativeAge(checkpoint)
 		}
 		return getRelativeAge(checkpoint)
 	}
 	var kept []uint64
 	for _, checkpoint := range slices.Backward(checkpoints) {
-		if getRelativeAge(checkpoint) < maxRelativeAge {
+		if checkpoint%(aggregation.CheckpointCycles*fragmentCount) == 0 && getRelativeAge(checkpoint) < maxRelativeAge {
 			kept = append(kept, checkpoint)
 		}
 	}
@@ -182,24 +198,32 @@ func pruneCheckpoints(checkpoints []uint64, round, fragmentCount uint64, pauses 
 	return kept[:min(len(kept), maxCount)]
 }
 
-// EstimateDiskBytes bounds the size of the model directory with the default Retention, no pins, no leases and no pause.
+// EstimateDiskBytes bounds the size of the model directory with the default Retention and no pins, while the recent rounds have
+// at most one rollback, skip or downloaded checkpoint.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
-	checkpointBytes, interval, oldCount := model.GetCheckpointSize(config, config.FirstRound), int64(lightCheckpointCycles), 0
-	if isFull {
-		// pruneCheckpoints keeps two checkpoints for each doubling of the age.
-		doublingCount := bits.Len64(estimatedCycleCount / aggregation.CheckpointCycles)
-		interval, oldCount = aggregation.CheckpointCycles, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
+	if !isFull {
+		return countMaxDiskBytes(config, lightCheckpointCycles, 0)
 	}
-	// A new checkpoint is durable before the oldest recent one is deleted. Round 0 adds another.
+	// pruneCheckpoints keeps two checkpoints for each doubling of the age.
+	doublingCount := bits.Len64(estimatedCycleCount / aggregation.CheckpointCycles)
+	oldCount := min(Retention{}.getMaxOldCount(int(model.GetCheckpointSize(config, config.FirstRound))), 2*doublingCount)
+	return countMaxDiskBytes(config, aggregation.CheckpointCycles, oldCount)
+}
+
+// countMaxDiskBytes is EstimateDiskBytes for a node that writes a checkpoint every interval cycles, and keeps oldCount older ones.
+func countMaxDiskBytes(config *genesis.Config, interval int64, oldCount int) int64 {
+	checkpointBytes := model.GetCheckpointSize(config, config.FirstRound)
+	// Besides the recent and the older checkpoints there are round 0, the result of a Load, and the model of a pause.
 	recentCycles := aggregation.ServedCycles + interval
-	size := (recentCycles/interval + 2 + int64(oldCount)) * checkpointBytes
-	// The Latest files become the new checkpoint, and each is durable before its predecessor is deleted.
+	size := (recentCycles/interval + int64(oldCount) + 3) * checkpointBytes
+	// The Latest files become the next checkpoint, and each is durable before its predecessor is deleted.
 	fragmentCount := config.Settings.GetFragmentCount()
 	if fragmentCount > 1 {
-		size += getMaxFragmentBytes(config, config.FirstRound)
+		size += checkpointBytes + getMaxFragmentBytes(config, config.FirstRound)
 	}
+	// The aggregates from before a pause stay until the first checkpoint after it.
 	for index := range uint64(fragmentCount) {
-		size += recentCycles * GetAggregateSize(config, config.FirstRound+index)
+		size += (recentCycles + interval) * GetAggregateSize(config, config.FirstRound+index)
 	}
 	return size
 }

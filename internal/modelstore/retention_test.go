@@ -5,8 +5,10 @@ import (
 	"math/bits"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
 
@@ -95,4 +97,21 @@ func TestPauseDeletesNoEarlierCheckpoint(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A light node has round 0 and two recent checkpoints, and a download has a receipt of 32 bytes. The first outage is that of a
+// node that has written checkpoint 16, and loads 36.
+func TestCatchUpNeedsTheSpaceOfOneMoreCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newRetentionNetwork(t, 0, 1, genesis.ProtocolVersion)
+		w.runUntil(23)
+		for _, lastRound := range []uint64{36, 41, 60, 71, 84, 89} {
+			w.stopLab(w.light)
+			w.runUntil(lastRound)
+			w.startLab(w.light)
+			if peak, limit := w.light.disk.takePeak(), 4*model.GetCheckpointSize(w.config, 1)+32; peak.fragmentBytes > limit {
+				t.Errorf("until round %d the checkpoints have had %d bytes, expected at most %d", lastRound, peak.fragmentBytes, limit)
+			}
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -99,8 +100,15 @@ func (s *Store) writeAggregate(round uint64, parts []*blob.Buffer) error {
 	})
 }
 
+// writeParts leaves a hole for the zeros that end a chunk, so that the aggregate of a paused round needs almost no space.
 func writeParts(ctx context.Context, file store.File, parts []*blob.Buffer) error {
-	memories, unsyncedBytes := listMemories(parts), 0
+	memories, unsyncedBytes, size := listMemories(parts), 0, int64(0)
+	for _, part := range parts {
+		size += part.Layout.Size
+	}
+	if err := file.Truncate(size); err != nil {
+		return err
+	}
 	for start, isFinished := 0, false; !isFinished; start += aggregation.ChunkBytes {
 		isFinished = true
 		offset := start
@@ -115,7 +123,7 @@ func writeParts(ctx context.Context, file store.File, parts []*blob.Buffer) erro
 				if err := parts[index].WaitForPrefix(ctx, end); err != nil {
 					return sourceError{err}
 				}
-				if _, err := file.WriteAt(memory[start:end], int64(offset)); err != nil {
+				if _, err := file.WriteAt(bytes.TrimRight(memory[start:end], "\x00"), int64(offset)); err != nil {
 					return err
 				}
 				unsyncedBytes, isFinished = unsyncedBytes+end-start, false

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -409,5 +412,33 @@ func TestPinSurvivesALostDisk(t *testing.T) {
 				t.Errorf("the pinned model of round %d has changed", round)
 			}
 		}
+	})
+}
+
+func TestFullDiskEndsTheLeases(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		var models *modelstore.Store
+		var isNearlyFull atomic.Bool
+		lab, leasedName := w.Labs[0], modelstore.FormatName(modelstore.Checkpoint, 4)
+		lab.Start(func(options *node.Options) {
+			options.Factory = blobServerFactory{models: &models}
+			options.FS = disk.Inject(lab.Disk, func(operation, _ string) error {
+				if operation == "write" && isNearlyFull.Load() && store.HasFile(lab.Disk, leasedName) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		})
+		for _, other := range w.Labs[1:] {
+			other.Start()
+		}
+		runRounds(w, 1, 4)
+		for round := uint64(8); round <= 20; round += aggregation.CheckpointCycles {
+			runRounds(w, round-aggregation.CheckpointCycles+1, round)
+			time.Sleep(10 * time.Second)
+			w.Require(requestCheckpointChunk(w, models, 4))
+		}
+		isNearlyFull.Store(true)
+		runRounds(w, 21, 22)
 	})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -150,12 +151,17 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 	return changes, encodeAddressRecords(records), nil
 }
 
-func (s *storage) Reopen() error {
+func (s *storage) Reopen() (err error) {
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			err = errors.Join(err, s.node.models.FreeSpace())
+		}
+	}()
 	if err := s.checkSignerRecord(); err != nil {
 		return err
 	}
 	fileSystem := s.node.options.FS
-	err := store.WriteFileAtomic(fileSystem, diskProbeFileName, make([]byte, diskProbeBytes))
+	err = store.WriteFileAtomic(fileSystem, diskProbeFileName, make([]byte, diskProbeBytes))
 	if err = errors.Join(err, fileSystem.RemoveAll(diskProbeFileName), fileSystem.RemoveAll(diskProbeFileName+".tmp")); err != nil {
 		return err
 	}

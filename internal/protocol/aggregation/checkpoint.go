@@ -48,10 +48,14 @@ func (m *Machine) requireFragments(partial *partialCheckpoint) (isAnyHeld bool) 
 
 func (m *Machine) loadServedCheckpoint() {
 	model, round := &m.model, RoundDownToCheckpoint(m.peerConfig, m.certifiedRound)
-	if resumed := m.options.PartialCheckpointRound; model.Fragments == "" && resumed != 0 && resumed <= round && m.isServed(resumed) {
-		round = resumed
-	} else if isStillServed := m.isServed(model.Round); model.Fragments != "" && isStillServed && m.isCheckpointAdvanced() {
-		round = model.Round
+	state, resumed := &m.downloader, m.options.PartialCheckpointRound
+	if model.Fragments == "" && resumed != 0 && resumed <= round && resumed+GetMaxCatchUpRounds(m.peerConfig) >= m.certifiedRound {
+		round, state.receivedAt = resumed, m.now
+	} else if model.Fragments != "" && m.isCheckpointAdvanced() {
+		state.hasLease = model.Round > 0
+		if m.isServed(model.Round) {
+			round = model.Round
+		}
 	}
 	if model.Fragments == "" || model.Round != round {
 		statement, ok := m.readStatement(round)
@@ -59,6 +63,7 @@ func (m *Machine) loadServedCheckpoint() {
 			return
 		}
 		model.Model, m.options.PartialCheckpointRound = NewModel(round, statement.GetFragmentHashes()), 0
+		state.hasLease = round == resumed && round > 0
 	}
 	m.startLoad(round, model.Model)
 }
@@ -109,12 +114,13 @@ func (m *Machine) handleMissingFragments(missing *MissingFragmentsError) {
 		model.retryAt = 0
 	}
 	model.partial = m.newPartialCheckpoint(model.partial.source, missing.Indexes)
+	m.releaseDownloads(func(d *download) bool { return slices.Contains(missing.Damaged, d.blob) })
 	for _, resumed := range missing.Resumed {
 		d := m.require(resumed.Blob, 0)
 		for _, chunk := range resumed.Chunks {
 			d.received.Add(chunk)
 		}
-		d.receivedCount = d.received.Count()
+		d.receivedCount, m.downloader.receivedAt = d.received.Count(), m.now
 	}
 }
 

@@ -62,6 +62,9 @@ type testNode struct {
 	chunkTime, downlinkFreeAt time.Duration
 	// The node serves no blob of refusedRound, unless that is 0.
 	refusedRound uint64
+	// damagesNextDownload makes the next complete checkpoint damagedBlob, until it is released.
+	damagesNextDownload bool
+	damagedBlob         Blob
 	// unreadable holds the stripes whose computation fails.
 	unreadable availability.StripeSet
 
@@ -320,6 +323,9 @@ func (n *testNode) storeCertificate(model *certificate.Model) {
 func (n *testNode) executeJobs(jobs *Jobs) {
 	c := n.cluster
 	for _, blob := range jobs.Releases {
+		if blob == n.damagedBlob {
+			n.damagedBlob = Blob{}
+		}
 		if n.step != nil && !n.memory[blob] && slices.Contains(n.step.Parts, blob) {
 			n.step = nil
 			n.input(jobDelay, func() { n.HandleModel(c.Now(), "", certificate.Optional[certificate.Standings]{}, errNotStored) })
@@ -365,7 +371,12 @@ func (n *testNode) loadModel(job *Load) error {
 	var missing MissingFragmentsError
 	for index := range job.Source.Fragments.Len() {
 		fragment := job.Source.GetCheckpoint(index)
-		if n.memory[fragment] {
+		if n.memory[fragment] && n.damagesNextDownload {
+			n.damagedBlob, n.damagesNextDownload = fragment, false
+		}
+		if fragment == n.damagedBlob {
+			missing.Indexes, missing.Damaged = append(missing.Indexes, index), append(missing.Damaged, fragment)
+		} else if n.memory[fragment] {
 			n.stored[fragment] = true
 		} else if !n.stored[fragment] && (n.heldModel.Fragments == "" || n.heldModel.Fragments.Get(index) != fragment.Root) {
 			missing.Indexes = append(missing.Indexes, index)

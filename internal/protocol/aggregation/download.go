@@ -100,6 +100,8 @@ type downloader struct {
 	receivedAt, retrievedAt time.Duration
 	// behindSince is when the first chunk arrived since the node last lacked at most the newest certified model.
 	behindSince machine.Deadline
+	// hasLease says that since then the node has got much of a checkpoint, which its peers therefore keep with the later aggregates.
+	hasLease bool
 	// refusingPeers holds the peers that have refused a call since the last chunk.
 	refusingPeers map[genesis.Participant]bool
 	// openCallCounts holds the unanswered calls to each peer, and expiredCallCounts those that have timed out since the last finalized model.
@@ -231,13 +233,7 @@ func (m *Machine) advanceDownloads() {
 			overdue.Key.download.queue = append(overdue.Key.download.queue, overdue.Key.chunk)
 		}
 	}
-	state.order = slices.DeleteFunc(state.order, func(d *download) bool {
-		if d.reason == 0 {
-			delete(state.downloads, d.blob)
-			m.ready.Releases = append(m.ready.Releases, d.blob)
-		}
-		return d.reason == 0
-	})
+	m.releaseDownloads(func(d *download) bool { return d.reason == 0 })
 	for _, d := range state.order {
 		m.requestChunks(d)
 		d.reason = 0
@@ -245,6 +241,18 @@ func (m *Machine) advanceDownloads() {
 	for _, flow := range flows {
 		m.nextTick.Merge(flow.GetNextTick(m.now))
 	}
+}
+
+func (m *Machine) releaseDownloads(isReleased func(*download) bool) {
+	state := &m.downloader
+	state.order = slices.DeleteFunc(state.order, func(d *download) bool {
+		if !isReleased(d) {
+			return false
+		}
+		delete(state.downloads, d.blob)
+		m.ready.Releases = append(m.ready.Releases, d.blob)
+		return true
+	})
 }
 
 func (m *Machine) requestChunks(d *download) {

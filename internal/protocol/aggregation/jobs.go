@@ -96,6 +96,8 @@ type Load struct {
 type MissingFragmentsError struct {
 	// Indexes are those of the fragments of Load.Source that are neither stored nor downloaded.
 	Indexes []int
+	// Damaged are complete downloads of those fragments whose bytes have changed on the disk.
+	Damaged []Blob
 	// Resumed are downloads of those fragments that an earlier process has left, and that are now in the executor's memory.
 	Resumed []ResumedDownload
 }

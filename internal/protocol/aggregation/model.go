@@ -66,6 +66,7 @@ func (m *Machine) advanceModel() {
 	}
 	if model.state == stateHolding && model.Round+1 >= m.certifiedRound {
 		m.downloader.behindSince.Clear()
+		m.downloader.hasLease = false
 	}
 	if model.state == stateHolding && !m.isServed(model.Round) {
 		*model = modelProgress{}
@@ -101,7 +102,7 @@ func (m *Machine) isServed(round uint64) bool {
 	}
 	state := &m.downloader
 	start, isBehind := state.behindSince.Get()
-	isSlowDownload := isBehind && state.receivedAt >= start+m.timing.CallTimeout
+	isSlowDownload := state.hasLease || isBehind && state.receivedAt >= start+m.timing.CallTimeout
 	sources := m.announcer.sources
 	isOffered := len(sources) == 0 || slices.ContainsFunc(sources, func(s *source) bool { return !state.refusingPeers[s.id] })
 	return isSlowDownload && isOffered && round+GetMaxCatchUpRounds(m.peerConfig) >= m.certifiedRound &&

@@ -131,3 +131,77 @@ func TestStepEndsWhenPeersNoLongerServeItsParts(t *testing.T) {
 		t.Errorf("the node took %d steps, expected only those after a checkpoint", light.stepCount)
 	}
 }
+
+// startJoiner starts the light node of c without a model.
+func (c *cluster) startJoiner(chunkTime time.Duration) *testNode {
+	joiner := c.nodes[4]
+	joiner.start(nil)
+	joiner.chunkTime = chunkTime
+	for _, fullNode := range c.listFullNodes() {
+		joiner.connect(fullNode)
+	}
+	return joiner
+}
+
+// requireOnlyCheckpoint fails if n has requested a chunk of another checkpoint than that of round.
+func (n *testNode) requireOnlyCheckpoint(round uint64) {
+	n.cluster.t.Helper()
+	for _, job := range n.fetches {
+		if job.Blob.Kind == BlobCheckpoint && job.Blob.Round != round {
+			n.cluster.t.Fatalf("the node has requested checkpoint %d, expected only %d", job.Blob.Round, round)
+		}
+	}
+}
+
+func TestRestartResumesALeasedCheckpoint(t *testing.T) {
+	const resumedRound, lastRound = CheckpointCycles, 5 * CheckpointCycles
+	for _, isLeased := range []bool{true, false} {
+		c := newFragmentedCluster(t, 5, 4, 1, 2)
+		c.nodes[4].isDown = true
+		for range 2 * lastRound {
+			c.runRound()
+		}
+		joiner := c.startJoiner(0)
+		joiner.stored[c.getModel(2*resumedRound).GetCheckpoint(0)], joiner.options.PartialCheckpointRound = true, 2*resumedRound
+		for _, fullNode := range c.listFullNodes() {
+			if !isLeased {
+				fullNode.refusedRound = 2 * resumedRound
+			}
+		}
+		c.RunFor(30 * time.Second)
+		if c.requireFinalized(2 * lastRound); isLeased {
+			joiner.requireOnlyCheckpoint(2 * resumedRound)
+		}
+	}
+}
+
+// The node learns of the rounds sooner than CallTimeout after its first chunk, as it does if they are short.
+func TestShortRoundsDoNotEndACheckpointDownload(t *testing.T) {
+	const lastRound = 4 * CheckpointCycles
+	c := newCluster(t, 5, 4, 1)
+	c.nodes[4].isDown = true
+	for range lastRound {
+		c.runRound()
+	}
+	joiner := c.startJoiner(100 * time.Millisecond)
+	joiner.SetHead(c.Now(), CheckpointCycles, nil)
+	c.RunFor(3 * time.Second)
+	joiner.input(0, func() { joiner.SetHead(c.Now(), lastRound, nil) })
+	c.RunFor(time.Minute)
+	c.requireFinalized(lastRound)
+	joiner.requireOnlyCheckpoint(CheckpointCycles)
+}
+
+func TestDamagedDownloadIsFetchedAgain(t *testing.T) {
+	c := newCluster(t, 5, 4, 1)
+	c.nodes[4].isDown = true
+	for range CheckpointCycles {
+		c.runRound()
+	}
+	joiner := c.startJoiner(0)
+	joiner.damagesNextDownload = true
+	c.RunFor(10 * time.Second)
+	if c.requireFinalized(CheckpointCycles); len(joiner.fetches) < 2*checkpointChunks {
+		t.Errorf("the node has requested %d chunks, expected each of %d twice", len(joiner.fetches), checkpointChunks)
+	}
+}
