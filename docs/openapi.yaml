@@ -155,10 +155,13 @@ paths:
     get:
       operationId: getCheckpoint
       summary: The weights and optimizer state after a round. 404 until they are certified, 410 once pruned.
-      parameters: [{$ref: "#/components/parameters/Round"}, {$ref: "#/components/parameters/Wait"}]
+      parameters: [{$ref: "#/components/parameters/Round"}, {$ref: "#/components/parameters/Wait"}, {$ref: "#/components/parameters/Range"}]
       responses:
         "200":
           description: A checkpoint file, which `genesis create --model` and `init --model` accept.
+          content: {application/octet-stream: {}}
+        "206":
+          description: The requested range of it.
           content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Error"}
   /v1/models:
@@ -490,7 +493,12 @@ components:
           schema:
             type: object
             required: [rounds]
-            properties: {rounds: {type: array, items: {$ref: "#/components/schemas/Count"}}}
+            properties:
+              rounds: {type: array, items: {$ref: "#/components/schemas/Count"}}
+              incomplete_rounds:
+                description: Rounds whose pin lacks a fragment, after a crash or a lost file. The node completes them if a peer has it.
+                type: array
+                items: {$ref: "#/components/schemas/Count"}
     Error:
       description: An error. api.md gives each code's status. A failed precondition or range is `bad_request` with 412 or 416.
       content:

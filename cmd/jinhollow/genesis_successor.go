@@ -6,21 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -36,14 +36,18 @@ type genesisSuccessorCommand struct {
 	outputFlags
 }
 
-// joiningDirectoryName is the directory with the public entries of successor.joining.
-const joiningDirectoryName = "joining"
+const (
+	// joiningDirectoryName is the directory with the public entries of successor.joining.
+	joiningDirectoryName = "joining"
+	// successorTimeout covers the dial timeouts after which a node that has just started knows which full nodes are gone.
+	successorTimeout      = 30 * time.Second
+	successorPollInterval = 250 * time.Millisecond
+)
 
 // successor holds the inputs of a successor's genesis file. They are the same at every survivor.
 type successor struct {
 	predecessor api.Network
 	round       uint64
-	modelHash   signing.Hash
 	recipe      []byte
 	// participants maps the predecessor's numbers to those in members.
 	participants map[genesis.Participant]genesis.Participant
@@ -108,16 +112,18 @@ func (c *genesisSuccessorCommand) Run(ctx context.Context) (err error) {
 	return printGenesis(c.outputFlags, config)
 }
 
-func (c *genesisSuccessorCommand) readPredecessor(ctx context.Context, client *api.Client) (next successor, _ error) {
+func (c *genesisSuccessorCommand) readPredecessor(ctx context.Context, client *api.Client) (next successor, err error) {
+	if c.Round != nil {
+		next.round = *c.Round
+	} else if next.round, err = c.findLastRound(ctx, client); err != nil {
+		return next, err
+	}
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return next, err
 	}
 	if next.predecessor, err = client.GetNetwork(ctx); err != nil {
 		return next, err
-	}
-	if c.Round == nil && status.StallReason == "" && status.Phase != string(node.PhaseEnded) {
-		return next, inputErrorf("the run is neither stalled nor ended, so the survivors could start from different rounds; pass --round %d", status.FinalizedRound)
 	}
 	if err := c.buildRoster(&next); err != nil {
 		return next, err
@@ -127,21 +133,80 @@ func (c *genesisSuccessorCommand) readPredecessor(ctx context.Context, client *a
 	if _, survives := next.participants[self]; !survives && !isJoining {
 		return next, inputErrorf("this node's lab is not in the successor's roster")
 	}
-	next.round, next.modelHash = *cmp.Or(c.Round, &status.FinalizedRound), next.predecessor.Model.InitialHash
-	if next.round > 0 {
-		var document certificate.RoundDocument
-		if err := client.GetJSON(ctx, fmt.Sprint("/v1/rounds/", next.round), &document); err != nil {
-			return next, err
-		}
-		next.modelHash = *cmp.Or(document.ModelHash, new(signing.Hash))
-	}
 	if scheduled := next.predecessor.NextRecipe; scheduled != nil {
 		fmt.Fprintf(os.Stderr, "warning: the recipe that is scheduled for round %d needs a new vote\n", scheduled.FirstRound)
 	}
 	if next.predecessor.Model.RecipeBytes > 0 {
 		next.recipe, err = client.GetRecipe(ctx)
+		if hash := signing.Sum(next.recipe); err == nil && hash != next.predecessor.RecipeHash {
+			err = fmt.Errorf("the downloaded recipe has hash %s, expected %s", hash, next.predecessor.RecipeHash)
+		}
 	}
 	return next, err
+}
+
+// findLastRound returns the last certified round of a stalled or ended run. A node that has just started looks stalled too, so
+// it must hold that round's model, and another full node must confirm that no later round is certified.
+func (c *genesisSuccessorCommand) findLastRound(ctx context.Context, client *api.Client) (uint64, error) {
+	for startTime := time.Now(); ; {
+		elapsed := time.Since(startTime)
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if status.Phase == string(node.PhaseEnded) {
+			return status.FinalizedRound, nil
+		} else if status.Membership != node.Member {
+			return 0, inputErrorf("this node's lab is not in the successor's roster: %s", status.StallReason)
+		} else if status.StallReason == "" {
+			return 0, inputErrorf("the run is neither stalled nor ended, so the survivors could start from different rounds; pass --round %d", status.FinalizedRound)
+		}
+		isBehind, err := isBehindCertificates(ctx, client, status)
+		if err != nil {
+			return 0, err
+		}
+		network, err := client.GetNetwork(ctx)
+		if err != nil {
+			return 0, err
+		}
+		fullCount, survivorCount := c.countFullNodes(network.Members, *status.Participant)
+		isStalled := status.Phase == string(node.PhaseStalled) || 3*len(status.WaitingFor) >= fullCount
+		// --network-id names the round, and a sole survivor has nobody to ask.
+		isConfirmed := status.SecondsSinceConfirmation < elapsed.Seconds() || !c.NetworkID.IsZero() || survivorCount == 0
+		if !isBehind && isStalled && isConfirmed {
+			return status.FinalizedRound, nil
+		}
+		if elapsed > successorTimeout && isBehind {
+			return 0, fmt.Errorf("the node is still catching up from round %d: %s", status.FinalizedRound, status.StallReason)
+		} else if elapsed > successorTimeout {
+			return 0, fmt.Errorf("no other full node has confirmed within %v that the run is stalled after round %d: %s; "+
+				"start the other survivors' old nodes, or agree with them on --round", successorTimeout, status.FinalizedRound, status.StallReason)
+		}
+		if !parallel.Sleep(ctx, successorPollInterval) {
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// isBehindCertificates reports whether the node has the certificate of a later model than the one that it holds.
+func isBehindCertificates(ctx context.Context, client *api.Client, status api.Status) (bool, error) {
+	if status.DecidedRound != status.FinalizedRound+1 {
+		return status.DecidedRound > status.FinalizedRound, nil
+	}
+	document, err := client.GetRound(ctx, status.DecidedRound, 0)
+	return document.ModelHash != nil, err
+}
+
+// countFullNodes counts those of members, and those of them that the successor keeps besides self.
+func (c *genesisSuccessorCommand) countFullNodes(members []genesis.Member, self genesis.Participant) (fullCount, survivorCount int) {
+	for index, member := range members {
+		if participant := genesis.Participant(index); member.Full && !member.Removed {
+			if fullCount++; !slices.Contains(c.Remove, participant) && participant != self {
+				survivorCount++
+			}
+		}
+	}
+	return fullCount, survivorCount
 }
 
 func (c *genesisSuccessorCommand) buildRoster(next *successor) error {
@@ -201,12 +266,12 @@ func (s successor) writeJoiningEntries(directory string) error {
 }
 
 func (s successor) downloadCheckpoint(ctx context.Context, client *api.Client, path string) error {
-	checkpoint, err := client.Send(ctx, http.MethodGet, fmt.Sprint("/v1/checkpoints/", s.round), nil)
+	checkpoint, err := downloadModel(ctx, client, s.predecessor.Model, s.round, 0, model.CertifiedModel.CopyCheckpointFile)
 	if err != nil {
 		return err
 	}
 	defer checkpoint.Close()
-	_, err = replaceFile(path, showProgress(checkpoint, "downloaded", 8*int64(s.predecessor.Model.ParameterCount())))
+	_, err = replaceFile(path, checkpoint)
 	return err
 }
 
@@ -232,9 +297,6 @@ func (s successor) encodeGenesis(checkpointPath string, overrides map[string]any
 	}
 	if file.Model, err = imported.Describe(genesis.ProtocolVersion, s.recipe); err != nil {
 		return nil, err
-	}
-	if file.Settings.GetFragmentCount() == s.predecessor.Settings.GetFragmentCount() && file.Model.InitialHash != s.modelHash {
-		return nil, fmt.Errorf("the checkpoint has hash %s, but round %d has certified %s", file.Model.InitialHash, s.round, s.modelHash)
 	}
 	text, err := file.Encode()
 	return append(fmt.Appendf(nil, "# The successor of network %s after its round %d.\n", s.predecessor.NetworkID, s.round), text...), err

@@ -6,13 +6,13 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
@@ -73,22 +73,17 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		}
 		c.Output, writeOutput = cmp.Or(c.Output, fmt.Sprintf("model-%d", *c.Round)), c.writeModelDirectory
 	}
-	var weights io.ReadCloser
-	totalBytes := 4 * int64(network.Model.ParameterCount())
-	stopWaiting := showWaiting(os.Stderr, *c.Round)
+	copyFile, extension := model.CertifiedModel.CopyWeights, "safetensors"
 	if c.Checkpoint {
-		totalBytes *= 2
-		c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.checkpoint", *c.Round))
-		weights, err = client.Send(ctx, http.MethodGet, fmt.Sprintf("/v1/checkpoints/%d?wait=%s", *c.Round, c.Wait), nil)
-	} else {
-		c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.safetensors", *c.Round))
-		weights, err = client.GetModel(ctx, *c.Round, c.Wait)
+		copyFile, extension = model.CertifiedModel.CopyCheckpointFile, "checkpoint"
 	}
-	if stopWaiting(); err != nil {
+	c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.%s", *c.Round, extension))
+	weights, err := downloadModel(ctx, client, network.Model, *c.Round, c.Wait, copyFile)
+	if err != nil {
 		return err
 	}
 	defer weights.Close()
-	byteCount, err := writeOutput(c.Output, showProgress(weights, "downloaded", totalBytes))
+	byteCount, err := writeOutput(c.Output, weights)
 	if err != nil {
 		return err
 	}

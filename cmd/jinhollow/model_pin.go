@@ -40,6 +40,9 @@ func (c *modelPinCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, round := range pins.IncompleteRounds {
+		fmt.Fprintf(os.Stderr, "warning: the pin of round %d lacks a fragment; pin the round again, or pass --remove\n", round)
+	}
 	return c.printResult(pins, fmt.Sprintf("pinned rounds: %v\n", pins.Rounds))
 }
 

@@ -18,15 +18,12 @@ func init() {
 // Pins lists the rounds whose checkpoint is exempt from retention.
 type Pins struct {
 	Rounds []uint64 `json:"rounds"`
+	// IncompleteRounds have a pin that lacks a fragment.
+	IncompleteRounds []uint64 `json:"incomplete_rounds,omitempty"`
 }
 
 func (s *Server) getCheckpoint(w http.ResponseWriter, r *http.Request) error {
-	round, err := s.waitForDownloadSlot(r)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	return abortPartialResponse(r, s.node.WriteCheckpoint(r.Context(), round, w))
+	return s.sendWeights(w, r, s.node.OpenCheckpointFile)
 }
 
 func (s *Server) listPins(w http.ResponseWriter, _ *http.Request) error {
@@ -34,7 +31,11 @@ func (s *Server) listPins(w http.ResponseWriter, _ *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, Pins{Rounds: append([]uint64{}, rounds...)})
+	incompleteRounds, err := s.node.ListIncompletePins()
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, Pins{Rounds: append([]uint64{}, rounds...), IncompleteRounds: incompleteRounds})
 }
 
 func (s *Server) putPin(w http.ResponseWriter, r *http.Request) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -49,6 +50,7 @@ func (s *Server) getRecipe(w http.ResponseWriter, r *http.Request) (err error) {
 		}
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
 	_, _ = w.Write(content)
 	return nil
 }

@@ -35,6 +35,9 @@ type ImportOptions struct {
 	CountFragments func([]genesis.Tensor) (int, error)
 	// Write, which may be nil, receives the checkpoints of the fragments. They are invalid if the import fails.
 	Write ChunkWriter
+
+	// acceptsAnyValue omits validateValues.
+	acceptsAnyValue bool
 }
 
 // ImportedModel identifies the fragments that an import has produced.
@@ -169,7 +172,7 @@ func (o ImportOptions) importCheckpoint(reader io.Reader, description checkpoint
 	if len(fragments) != description.FragmentCount {
 		splitters = append(splitters, newSplitter(shape.Partition(description.FragmentCount), nil))
 	}
-	err = splitValues(reader, count, splitters)
+	err = o.splitValues(reader, count, splitters)
 	if err == nil && splitters[len(splitters)-1].getHashes().ModelHash() != description.ModelHash {
 		err = errWrongModelHash
 	}
@@ -177,7 +180,7 @@ func (o ImportOptions) importCheckpoint(reader io.Reader, description checkpoint
 }
 
 // splitValues gives each of splitters the rest of reader, which must be valid weights and momenta of parameterCount parameters.
-func splitValues(reader io.Reader, parameterCount int, splitters []*splitter) error {
+func (o ImportOptions) splitValues(reader io.Reader, parameterCount int, splitters []*splitter) error {
 	size := 8 * int64(parameterCount)
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxSplitterCallers))
@@ -189,7 +192,10 @@ func splitValues(reader io.Reader, parameterCount int, splitters []*splitter) er
 		}
 		group.Go(func() error {
 			defer chunkPool.Put(buffer)
-			err := validateValues(values, int(offset/4), parameterCount)
+			var err error
+			if !o.acceptsAnyValue {
+				err = validateValues(values, int(offset/4), parameterCount)
+			}
 			for _, target := range splitters {
 				if err == nil {
 					err = target.addValues(values, offset)

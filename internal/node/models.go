@@ -11,8 +11,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// WeightsFile is the weights of a certified model, or of one of its fragments, as float32 safetensors. It is safe for concurrent
-// use through ReadAt, which fails with ErrModelUnavailable if a file proves damaged and cannot be replaced.
+// WeightsFile is the weights of a certified model, or of one of its fragments, as float32 safetensors or as a checkpoint file. It is
+// safe for concurrent use through ReadAt, which fails with ErrModelUnavailable if a file proves damaged and cannot be replaced.
 type WeightsFile struct {
 	*io.SectionReader
 	// Hash is that of the model or the fragment.
@@ -57,23 +57,36 @@ func (n *Node) WriteModel(ctx context.Context, round uint64, w io.Writer) error 
 	if err != nil {
 		return err
 	}
-	defer weights.Close()
-	_, err = io.CopyBuffer(w, weights, make([]byte, model.CheckpointChunkSize))
+	return weights.copyAndClose(w)
+}
+
+func (f *WeightsFile) copyAndClose(w io.Writer) error {
+	defer f.Close()
+	_, err := io.CopyBuffer(w, f, make([]byte, model.CheckpointChunkSize))
 	return err
 }
 
-// WriteCheckpoint is WriteModel for a checkpoint file, which has the optimizer state and can found a new run.
-func (n *Node) WriteCheckpoint(ctx context.Context, round uint64, w io.Writer) error {
+// OpenCheckpointFile is OpenWeights for a checkpoint file, which has the optimizer state and can found a new run.
+func (n *Node) OpenCheckpointFile(ctx context.Context, round uint64) (*WeightsFile, error) {
 	checkpoint, err := n.openModel(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	file, err := model.NewCheckpointFile(checkpoint.Tensors, checkpoint.Hashes, checkpoint.SectionReader)
+	if err != nil {
+		checkpoint.Close()
+		return nil, err
+	}
+	return &WeightsFile{file, checkpoint.Hashes.ModelHash(), checkpoint}, nil
+}
+
+// WriteCheckpoint is WriteModel for the result of OpenCheckpointFile.
+func (n *Node) WriteCheckpoint(ctx context.Context, round uint64, w io.Writer) error {
+	file, err := n.OpenCheckpointFile(ctx, round)
 	if err != nil {
 		return err
 	}
-	defer checkpoint.Close()
-	file, err := model.NewCheckpointFile(checkpoint.Tensors, checkpoint.Hashes, checkpoint.SectionReader)
-	if err == nil {
-		_, err = io.CopyBuffer(w, file, make([]byte, model.CheckpointChunkSize))
-	}
-	return err
+	return file.copyAndClose(w)
 }
 
 func (n *Node) openModel(ctx context.Context, round uint64) (*modelstore.Reader, error) {
@@ -113,6 +126,9 @@ func (n *Node) UnpinModel(round uint64) error {
 
 // ListPinnedModels returns the pinned rounds in ascending order.
 func (n *Node) ListPinnedModels() ([]uint64, error) { return n.models.ListPins() }
+
+// ListIncompletePins returns the rounds whose pin lacks a fragment, in ascending order.
+func (n *Node) ListIncompletePins() ([]uint64, error) { return n.models.ListIncompletePins() }
 
 // ListModels returns the rounds whose model the node stores or can rebuild from its files, in ascending order.
 func (n *Node) ListModels() ([]uint64, error) {
