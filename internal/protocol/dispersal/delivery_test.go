@@ -164,17 +164,23 @@ func TestCompleteUpdateStallsSoonOnlyIfAnHonestNodeHasRefusedIt(t *testing.T) {
 	}
 }
 
+// A refusal that follows a pause may come from the other side of a healed partition, and restarts the timeout.
 func TestStalledUpdateIsAbandonedOnceAQuorumHasRefusedIt(t *testing.T) {
-	f, _ := newHolder(t)
-	f.closeRound(lightLab)
-	f.dag.refusers = make([]genesis.Creator, f.Config.Quorum()-1)
-	if f.advance(10 * time.Second); f.abandoned != nil {
-		t.Fatalf("labs %v are abandoned without a quorum", f.abandoned)
-	}
-	f.dag.refusers = append(f.dag.refusers, 0)
-	f.HandleConsensus(f.now)
-	if f.collectOutput(); !slices.Equal(f.abandoned, []genesis.Participant{lightLab}) {
-		t.Errorf("labs %v are abandoned, expected lab %d", f.abandoned, lightLab)
+	for waitTime, delay := range map[time.Duration]time.Duration{5 * time.Second: 0, 10 * time.Second: 3200 * millisecond} {
+		f, _ := newHolder(t)
+		f.closeRound(lightLab)
+		f.dag.refusers = make([]genesis.Creator, f.Config.Quorum()-1)
+		if f.advance(waitTime); f.abandoned != nil {
+			t.Fatalf("labs %v are abandoned without a quorum", f.abandoned)
+		}
+		f.dag.refusers = append(f.dag.refusers, 0)
+		f.HandleConsensus(f.now)
+		if f.collectOutput(); (f.abandoned == nil) != (delay > 0) {
+			t.Errorf("labs %v are abandoned at once after %v", f.abandoned, waitTime)
+		}
+		if f.advance(delay); !slices.Equal(f.abandoned, []genesis.Participant{lightLab}) {
+			t.Errorf("labs %v are abandoned after %v and %v, expected lab %d", f.abandoned, waitTime, delay, lightLab)
+		}
 	}
 }
 

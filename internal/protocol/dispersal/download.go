@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -52,7 +53,11 @@ type downloads struct {
 	failedHolders []byte
 
 	// interest is the union of all missing sets so far.
-	interest     update.ChunkSet
+	interest update.ChunkSet
+	// newInterest is the part of it to which the holders have until newInterestEnd to reply with their offers.
+	newInterest    update.ChunkSet
+	newInterestEnd machine.Deadline
+
 	relayedCount int
 	needsHello   bool
 	nextHello    time.Duration
@@ -96,6 +101,10 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 	// a first copy, because otherwise each faulty holder could delay it by one timeout.
 	offered := d.missing[p.id] &^ d.entries[p.id].pending & *d.getAvailable(p, p.id)
 	candidates := d.removeOfferedBy(sourceUntried, p.id, d.removeOffered(p.id, offered))
+	// A light node offers its chunks without an interest, and so a round trip before the holders that supply its update.
+	if allChunks := d.Geometry.GetAllChunks(); !p.isFull && candidates&d.newInterest != 0 && d.removeOffered(p.id, allChunks) != allChunks {
+		candidates &^= d.newInterest &^ p.firstCopies
+	}
 	// On a link far below its capacity the holders' uplinks may be the limit, and a light node's has no other use.
 	if !p.isFull && (d.linkMbit < d.Config.CapacityMbit(d.Self) || d.meter.isUnderused) {
 		candidates = offered
@@ -147,6 +156,12 @@ func (d *downloads) listSources(now time.Duration) (sources []*source, totalSpee
 // requestChunks fills the windows in the order of priority. It stops at a backlogged priority, because requests
 // for later ones would take the link from it. Slow sources cannot cause that, however much they offer (journal/fetch-rule.md).
 func (d *downloads) requestChunks(now time.Duration) {
+	if d.newInterest != 0 {
+		d.newInterestEnd.Arm(now + d.timing.MaxRoundTrip + d.timing.TransferBatch())
+	}
+	if d.newInterestEnd.Expire(now) {
+		d.newInterest = 0
+	}
 	d.updateFreeBytes(d.holderRequests)
 	d.updateFreeBytes(d.labRequests)
 	sources, totalSpeed := d.listSources(now)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -42,7 +43,7 @@ func (d *downloads) planDownloads(now time.Duration) {
 // addInterest makes the neighbours announce chunks.
 func (d *downloads) addInterest(chunks update.ChunkSet) {
 	if added := chunks &^ d.interest; added != 0 {
-		d.interest |= added
+		d.interest, d.newInterest, d.newInterestEnd = d.interest|added, d.newInterest|added, machine.Deadline{}
 		for _, p := range d.fullPeers {
 			p.outbox.Interest |= added
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 const (
@@ -35,8 +36,9 @@ type sendWindow struct {
 
 // flight is what a link has sent and its peer has not confirmed.
 type flight struct {
-	// sentAt has one element per segment, the oldest first.
-	sentAt []time.Duration
+	// sentAt and segments have one element per segment, the oldest first.
+	sentAt   []time.Duration
+	segments []update.SegmentID
 	// progressAt is when the oldest segment was sent, or the last confirmation if that is later.
 	progressAt time.Duration
 	// isStalled says that the peer has confirmed nothing for the stall timeout. It is sent nothing more until it does.
@@ -101,14 +103,15 @@ func (w *sendWindow) hasRoom(p *peer) bool {
 	return w.getLoad(p) <= max(factor*w.machine.measurements.WindowBytes/w.Geometry.SegmentBytes, 1)
 }
 
-func (w *sendWindow) recordSegments(now time.Duration, p *peer, count int) {
+func (w *sendWindow) recordSegments(now time.Duration, p *peer, segments []update.SegmentID) {
 	if w.getLoad(p) == 1 {
 		w.sampleStart, w.sampleCount = now, 0
 	}
 	if len(p.flight.sentAt) == 0 {
 		p.flight.progressAt = now
 	}
-	for range count {
+	p.flight.segments = append(p.flight.segments, segments...)
+	for range segments {
 		p.flight.sentAt = append(p.flight.sentAt, now)
 	}
 }
@@ -129,5 +132,5 @@ func (w *sendWindow) confirmSegments(now time.Duration, p *peer, receivedCount u
 		w.sampleStart, w.sampleCount = (w.sampleStart+now)/2, w.sampleCount/2
 	}
 	w.confirmedAt, w.confirmationGap = now, now-p.flight.progressAt
-	p.flight = flight{sentAt: p.flight.sentAt[count:], progressAt: now}
+	p.flight = flight{sentAt: p.flight.sentAt[count:], segments: p.flight.segments[count:], progressAt: now}
 }

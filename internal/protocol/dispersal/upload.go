@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
@@ -160,6 +161,10 @@ func (u *uploads) sendBatch(now time.Duration, p *peer, class sendClass) int {
 			u.rejectChunks(p, segment.Participant, chunk)
 			continue
 		}
+		// A receiver repeats a request that waits behind a slow uplink. The copy in flight answers both.
+		if segment.Participant == u.Self && (slices.Contains(p.flight.segments, segment) || slices.Contains(segments, segment)) {
+			continue
+		}
 		if segments = append(segments, segment); class == classFirstCopy {
 			u.publisher.publication.sentCount++
 		} else if p.sentCount++; class == classOwnCopy {
@@ -172,7 +177,7 @@ func (u *uploads) sendBatch(now time.Duration, p *peer, class sendClass) int {
 	}
 	if len(segments) > 0 {
 		p.activeAt = now
-		u.window.recordSegments(now, p, len(segments))
+		u.window.recordSegments(now, p, segments)
 		chargeSegments(now, &u.allSegments, u.getUploadLimit(usableShare), len(segments))
 		u.ready.Sends = append(u.ready.Sends, Send{p.id, segments})
 	}

@@ -41,7 +41,7 @@ func (s Supply) isIncomplete() bool {
 //
 //	To         From               When
 //	Stalled    Arriving, Resumed  it has been idle for its timeout
-//	Resumed    Stalled            it makes progress
+//	Resumed    Stalled            it makes progress, or its refusals resume
 //	Abandoned  Stalled            a quorum has refused it, and no update is Arriving
 //
 // A Resumed update holds the round, but unlike an Arriving one it keeps no other from being refused and abandoned. Otherwise
@@ -80,6 +80,10 @@ type wait struct {
 	isInBackoff bool
 	// isRefused says that a quorum has refused the update. Other nodes may then have cut, and the vote waits for this one.
 	isRefused bool
+	// hasOwnRefusal says that ListRefusable has returned the update. refusalsIdleFor is the time since then for which refusalCount has not risen.
+	hasOwnRefusal   bool
+	refusalCount    int
+	refusalsIdleFor time.Duration
 	// hasProgressed says that the next Advance starts idleFor again.
 	hasProgressed bool
 	// idleFor is the time since the last progress, without that of SupplyQueued.
@@ -140,6 +144,9 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 	for index, supply := range supplies {
 		w := &r.waits[index]
 		totalWeight += r.Weights[index]
+		if w.hasOwnRefusal {
+			w.refusalsIdleFor += interval
+		}
 		// Slower nodes give their verdicts update by update, and this one's turn is yet to come.
 		if isResolving {
 			w.hasProgressed, w.undecidedFor = w.hasProgressed || supply == SupplyComplete, 0
@@ -193,13 +200,28 @@ func (r *Round) ListRefusable() (refusable []genesis.Participant) {
 			refusable = append(refusable, genesis.Participant(index))
 		}
 	}
+	for _, participant := range refusable {
+		r.waits[participant].hasOwnRefusal = true
+	}
 	return refusable
+}
+
+// setRefusalCount restarts the timeout if refusals resume after a pause without a quorum. They may come from the other side of a
+// partition that has just healed, where each side lacked what the other has.
+func (r *Round) setRefusalCount(w *wait, count int) {
+	if count > w.refusalCount {
+		if w.state == Stalled && !w.isRefused && w.refusalsIdleFor >= r.Timeout {
+			w.state, w.idleFor = Resumed, 0
+		}
+		w.refusalsIdleFor = 0
+	}
+	w.refusalCount, w.isRefused = count, count >= r.Quorum
 }
 
 // Abandon ends the wait for those of unresolved that have stalled and that a quorum has refused, and returns them.
 func (r *Round) Abandon(unresolved []genesis.Participant, countRefusals func(genesis.Participant) int) (abandoned []genesis.Participant) {
 	for _, participant := range unresolved {
-		r.waits[participant].isRefused = countRefusals(participant) >= r.Quorum
+		r.setRefusalCount(&r.waits[participant], countRefusals(participant))
 	}
 	for _, participant := range unresolved {
 		switch w := r.waits[participant]; {

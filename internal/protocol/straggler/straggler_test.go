@@ -200,7 +200,7 @@ func TestAcceptEndsTheBackoffOfStalls(t *testing.T) {
 
 func TestMutantsAreCaught(t *testing.T) {
 	for _, m := range []mutant.Mutant{
-		{Name: "one node abandons an update", File: "straggler.go", Original: " && w.isRefused"},
+		{Name: "one node abandons an update", File: "straggler.go", Original: " && w.isRefused:", Replacement: ":"},
 		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleWeight > totalWeight", Replacement: "false"},
 		{Name: "a busy link counts as idle", File: "straggler.go", Original: "supply != SupplyQueued && "},
 		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
@@ -232,5 +232,19 @@ func TestThresholdsCountWeight(t *testing.T) {
 	}
 	if labs := history.ListLabsInBackoff(3); len(labs) != 3 {
 		t.Errorf("labs %v are in a backoff, expected 0 to 2", labs)
+	}
+}
+
+// See journal/bugs/bug-refusals-of-a-partition-add-up.md.
+func TestRefusalsFromAHealedPartitionRestartTheTimeout(t *testing.T) {
+	round, states := NewRound(testRule), ""
+	for _, refusalCount := range []int{0, 0, 0, 2, 2, 2, 2, 4, 4, 4, 4} {
+		round.Advance(time.Second, true, []Supply{0: SupplyLacking, 4: SupplyNone})
+		round.ListRefusable()
+		round.Abandon([]genesis.Participant{0}, func(genesis.Participant) int { return refusalCount })
+		states += string("ASRX"[round.GetState(0)])
+	}
+	if expected := "AASSSSSRRRX"; states != expected {
+		t.Errorf("the states are %s, expected %s", states, expected)
 	}
 }
