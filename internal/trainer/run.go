@@ -33,6 +33,8 @@ var errOtherNetwork = errors.New("the node now runs another network")
 
 // Hooks let localnet schedule and observe publishing. Each may be nil.
 type Hooks struct {
+	// SetWaiting gets true before a request for a current status of the next round, and false before the work on that round.
+	SetWaiting func(isWaiting bool)
 	// BeforePublish runs once the update is computed. It may block, and returns false to skip the round.
 	BeforePublish func(ctx context.Context, round uint64) bool
 	// AfterPublish receives the result of each publish request.
@@ -98,6 +100,7 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 	}
 	r := newRunner(client, options)
 	for round := uint64(1); ctx.Err() == nil && r.isInRange(round); {
+		r.reportWaiting(true)
 		status, err := r.waitForStatus(ctx, round)
 		if err == nil {
 			err = checkRunning(status)
@@ -111,6 +114,7 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 		}
 		if err == nil && status.Current && status.Round >= round {
 			if round = status.Round; !status.Published && status.Phase != string(node.PhasePaused) && r.isInRange(round) {
+				r.reportWaiting(false)
 				err = r.trainRound(ctx, round, status.FragmentHashes)
 			}
 			if err == nil {
@@ -127,6 +131,12 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 		parallel.Sleep(ctx, retryInterval)
 	}
 	return nil
+}
+
+func (r *runner) reportWaiting(isWaiting bool) {
+	if r.Hooks.SetWaiting != nil {
+		r.Hooks.SetWaiting(isWaiting)
+	}
 }
 
 func newRunner(client *api.Client, options Options) *runner {

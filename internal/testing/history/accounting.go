@@ -147,6 +147,8 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 	isExternal := h.scenario.HasExternalTrainer(index)
 	followsNode := schedule.IsAdvised && schedule.Delay == 0 || schedule.BeforeDeadline-schedule.Delay >= h.getSpreadTime()
 	weight := h.scenario.GetNodeSettings(index).Weight
+	// The wait for a current status is no training time.
+	isReady := steps.trained != 0 || node.trainerWaits.overlaps(limit, limit)
 	isVoter := weight != nil && *weight == 0
 	switch {
 	case !isPublished && steps.refusalCode == "" && (schedule.Skip || isExternal || !h.GetConfig(round).AcceptsUpdates() || isVoter):
@@ -159,9 +161,9 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		return LabRecovering
 	case !isPublished && (steps.open == 0 || steps.open > limit) && h.findCatchUpEnd(index, limit, min(h.GetPeriod(round)/2, FinalityLimit)) != 0:
 		return LabRecovering
-	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained > limit:
+	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained-node.trainerWaits.sumOverlap(steps.open, steps.trained) > limit:
 		return LabLate
-	case followsNode, isScheduledFromOpening && !isPublished && steps.open != 0 && steps.trained != 0 && steps.open.add(schedule.Delay) <= limit:
+	case followsNode, isScheduledFromOpening && !isPublished && steps.open != 0 && isReady && steps.open.add(schedule.Delay) <= limit:
 		return LabLost
 	}
 	return LabLate

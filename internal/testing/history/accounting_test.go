@@ -24,6 +24,12 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 				Entry{Time: getTestTime(round, offsetSeconds), Kind: KindStart, Node: 5, IsRolledBack: isRolledBack})
 		}
 	}
+	waitForNode := func(currentSeconds, trainedSeconds float64) func(*testRun) {
+		return func(r *testRun) {
+			r.add(Entry{Time: getTestTime(2, -5), Kind: KindWaiting, Node: 5}, Entry{Time: getTestTime(2, currentSeconds), Kind: KindTraining, Node: 5},
+				Entry{Time: getTestTime(2, trainedSeconds), Kind: KindTrained, Node: 5, Round: 2})
+		}
+	}
 	publishEarly := func(r *testRun) { r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 1) }
 	publishLate := func(r *testRun) { r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 8) }
 	for name, test := range map[string]struct {
@@ -40,6 +46,11 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 		"advised lab trains too long": {advised, []func(*testRun){refuse, func(r *testRun) {
 			r.add(Entry{Time: getTestTime(2, 29), Kind: KindTrained, Node: 5, Round: 2})
 		}}, LabLate},
+		"advised lab waits for its node":                {advised, []func(*testRun){refuse, waitForNode(29, 29.5)}, LabLost},
+		"advised lab waits briefly and trains too long": {advised, []func(*testRun){refuse, waitForNode(2, 29)}, LabLate},
+		"prompt lab waits for its node throughout": {"", []func(*testRun){func(r *testRun) {
+			*r.findEntry(KindPublish, 5, 2) = Entry{Time: getTestTime(2, 0), Kind: KindWaiting, Node: 5}
+		}}, LabLost},
 		"advised lab is back in time": {advised + partitionScenario, []func(*testRun){refuse, func(r *testRun) {
 			r.addFault(getTestTime(1, 50), getTestTime(1, 190), 5)
 		}}, LabLost},

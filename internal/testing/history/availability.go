@@ -43,11 +43,21 @@ func (i intervals) covers(start, end Time) bool {
 	return slices.ContainsFunc(i, func(period struct{ start, end Time }) bool { return period.start <= start && end <= period.end })
 }
 
+// sumOverlap returns the time from start to end that the periods cover.
+func (i intervals) sumOverlap(start, end Time) (sum Time) {
+	for _, period := range i {
+		sum += max(min(period.end, end)-max(period.start, start), 0)
+	}
+	return sum
+}
+
 // nodeHistory is the state of one node over the whole run.
 type nodeHistory struct {
 	hasRecord, hasStarted, isUp, isSuspended bool
 	// firstOpening is when the node first opened a round, and endTime when its host ended the run.
 	firstOpening, endTime Time
+	// trainerWaits are the times in which its trainer waited for a current status.
+	trainerWaits intervals
 	// hostNodes are the nodes of the same record.
 	hostNodes    []int
 	activeFaults []*faultOccurrence

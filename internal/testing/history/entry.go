@@ -51,6 +51,9 @@ const (
 // Entries about the steps of a round, from the node's observer.
 const (
 	KindOpen Kind = "open"
+	// KindWaiting: the trainer waits for a current status of its next round. KindTraining: it has one.
+	KindWaiting  Kind = "waiting"
+	KindTraining Kind = "training"
 	// KindTrained: the built-in trainer has its update, and waits for its publish time.
 	KindTrained Kind = "trained"
 	// KindAdvice: the trainer has seen a status for which HasAdvice holds.

@@ -79,6 +79,8 @@ func (h *History) Add(entry Entry) error {
 	switch entry.Kind {
 	case KindRun, KindEnd, KindStart, KindExit, KindSuspend, KindResume, KindFaultStart, KindFaultEnd:
 		h.addProcessEntry(entry)
+	case KindWaiting, KindTraining:
+		h.nodes[entry.Node].trainerWaits.update(entry.Time, entry.Kind == KindWaiting)
 	case KindAttack:
 		h.attackCounts[entry.Index]++
 	case KindEvidence:

@@ -16,18 +16,24 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
-// training is a lab's work on the update of a round whose publish time counts from the opening.
+// training is a lab's work on the update of a round.
 type training struct {
-	round   uint64
-	endTime time.Duration
+	round uint64
+	// endTime applies if the publish time counts from the opening.
+	endTime    time.Duration
+	hasStarted bool
 }
 
 // driveLab is the trainer of a scenario's node, with its lab adversaries.
 func (r *scenarioRun) driveLab(n *node, event replica.Event) {
 	switch round := event.Round; {
 	case event.Kind == replica.EventOpen && r.scenario.IncludesRound(round):
-		r.addEntry(history.Entry{Kind: history.KindTrained, Node: int(n.id), Round: round})
-		r.schedulePublish(n, round)
+		// The trainer outlives a restart of its node, which opens the round again.
+		if own := &r.trainings[n.id]; own.round != round {
+			*own = training{round: round, endTime: n.Now() + r.scenario.GetPublishTime(int(n.id), round).Delay}
+			r.addEntry(history.Entry{Kind: history.KindWaiting, Node: int(n.id)})
+		}
+		r.startTraining(n, round)
 	case event.Kind == replica.EventDecision && slices.Contains(event.Decision.Table.Accepted(), n.id):
 		if n.attacks.StartAttack(round, scenario.AdversaryEquivocateAfterAccept) != nil {
 			header := n.signWithoutNode(round, false)
@@ -35,6 +41,24 @@ func (r *scenarioRun) driveLab(n *node, event replica.Event) {
 			n.host.After(0, func() { n.SendHeader(header) })
 		}
 	}
+}
+
+// startTraining waits for a current node, as the real trainers do.
+func (r *scenarioRun) startTraining(n *node, round uint64) {
+	own := &r.trainings[n.id]
+	if own.round != round {
+		return
+	}
+	if !own.hasStarted && r.scenario.IsHonest(int(n.id), round) && !n.getStatus().IsCurrent {
+		n.host.After(publishRetryInterval, func() { r.startTraining(n, round) })
+		return
+	}
+	own.hasStarted = true
+	n.host.RunSerially(func() {
+		r.addEntry(history.Entry{Kind: history.KindTraining, Node: int(n.id)})
+		r.addEntry(history.Entry{Kind: history.KindTrained, Node: int(n.id), Round: round})
+	})
+	r.schedulePublish(n, round)
 }
 
 func (r *scenarioRun) schedulePublish(n *node, round uint64) {
@@ -60,10 +84,6 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 	case schedule.BeforeDeadline != 0:
 		n.runBeforeDeadline(func() time.Duration { return schedule.BeforeDeadline }, publishAfterDelay)
 	default:
-		// The trainer outlives a restart of its node, which opens the round again.
-		if r.trainings[n.id].round != round {
-			r.trainings[n.id] = training{round, n.Now() + schedule.Delay}
-		}
 		n.host.After(max(r.trainings[n.id].endTime-n.Now(), 0), func() { r.publishUpdate(n, round) })
 	}
 }

@@ -60,7 +60,7 @@ func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
 		Recipe: BuildRecipe(w.scenario), Tensors: w.genesis.Model.Tensors, Participant: genesis.Participant(w.Node),
 		LastRound: w.scenario.Rounds, Logger: w.logger,
 		ReportValidationLoss: w.Node == 0 && w.scenario.Model.Trainer == scenario.TrainerBuiltin,
-		Hooks:                trainer.Hooks{BeforePublish: w.waitForPublishTime, AfterPublish: w.reportRefusal},
+		Hooks:                trainer.Hooks{SetWaiting: w.reportWaiting, BeforePublish: w.waitForPublishTime, AfterPublish: w.reportRefusal},
 	}
 	if w.IsTwin {
 		// Another shard makes the twin's updates differ from the original's.
@@ -222,6 +222,14 @@ func getOpenTime(running *node.Node, round uint64) time.Time {
 		}
 	}
 	return time.Now()
+}
+
+func (w *worker) reportWaiting(isWaiting bool) {
+	kind := history.KindTraining
+	if isWaiting {
+		kind = history.KindWaiting
+	}
+	w.reportEntry(history.Entry{Kind: kind})
 }
 
 func (w *worker) reportRefusal(round uint64, err error) {
