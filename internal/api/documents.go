@@ -22,7 +22,7 @@ func (s *Server) getRoundRecord(r *http.Request) (node.RoundRecord, error) {
 	if round == 0 {
 		return node.RoundRecord{}, newError(http.StatusNotFound, CodeNotFound, "round 0 is the initial model and has no decisions")
 	}
-	if err := waitForRound(r, round, s.node.WaitForDecision); err != nil {
+	if err := s.waitForRound(r, round, s.node.WaitForDecision); err != nil {
 		return node.RoundRecord{}, err
 	}
 	return s.node.GetRound(round)

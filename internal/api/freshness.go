@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
-// currentHeader says whether the node was current when the request arrived. With a status it repeats Status.Current.
+// currentHeader says whether the node was current after any wait of the request. With a status it repeats Status.Current.
 const currentHeader = "Jinhollow-Current"
 
 func setCurrentHeader(w http.ResponseWriter, isCurrent bool) {
@@ -20,6 +20,9 @@ func setCurrentHeader(w http.ResponseWriter, isCurrent bool) {
 func (s *Server) callWithFreshness(w http.ResponseWriter, r *http.Request, handler handlerFunc) error {
 	setCurrentHeader(w, s.node.GetStatus().IsCurrent)
 	err := handler(s, w, r)
+	if err != nil {
+		setCurrentHeader(w, s.node.GetStatus().IsCurrent)
+	}
 	if !errors.Is(err, node.ErrNotFound) {
 		return err
 	}

@@ -374,3 +374,26 @@ func TestLedgerKeepsDecisionTimesAcrossRestart(t *testing.T) {
 		waitForDocument(t, w.Labs[4], "/v1/ledger?last_round=1", expected, `"rounds":[{"round":1,"time":"2000-01-01T00:00:`)
 	})
 }
+
+// See journal/bugs/bug-long-poll-claims-current.md.
+func TestCurrentHeaderDescribesTheEndOfALongPoll(t *testing.T) {
+	for _, path := range []string{"/v1/rounds/9?wait=40s", "/v1/models/9?wait=40s"} {
+		t.Run(path, func(t *testing.T) {
+			nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				w.RunRound(1)
+				time.AfterFunc(time.Second, func() {
+					for _, lab := range w.Labs[1:] {
+						lab.Stop()
+					}
+				})
+				request, response := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+				request.Header.Set("Authorization", "Bearer "+testToken)
+				NewServer(w.Labs[0].Node, Tokens{Read: testToken}).ServeHTTP(response, request)
+				if header := response.Header().Get(currentHeader); header != "false" || response.Code != http.StatusNotFound {
+					t.Errorf("%s gives %d with %s: %s, expected 404 and false", path, response.Code, currentHeader, header)
+				}
+			})
+		})
+	}
+}

@@ -42,7 +42,7 @@ func (s *Server) getRecipe(w http.ResponseWriter, r *http.Request) (err error) {
 	if recipe.ByteCount == 0 {
 		return newError(http.StatusNotFound, CodeNotFound, "the genesis file commits to no recipe")
 	} else if recipe.Text == "" {
-		if err := waitForRound(r, 0, s.waitForRecipe); err != nil {
+		if err := s.waitForRound(r, 0, s.waitForRecipe); err != nil {
 			return err
 		}
 		if content, err = s.node.GetRecipe(); err != nil {

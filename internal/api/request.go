@@ -34,7 +34,7 @@ func parseInteger(name, text string, bitCount int) (uint64, error) {
 
 // waitForRound calls wait with the timeout in the query parameter "wait". A timeout is not an error: the caller
 // answers from the state that the node has reached.
-func waitForRound(r *http.Request, round uint64, wait func(context.Context, uint64) error) error {
+func (s *Server) waitForRound(r *http.Request, round uint64, wait func(context.Context, uint64) error) error {
 	text := r.URL.Query().Get("wait")
 	if text == "" {
 		return nil
@@ -55,6 +55,7 @@ func waitForRound(r *http.Request, round uint64, wait func(context.Context, uint
 	}
 	e.readyTime = time.Now()
 	e.recordProgress()
+	setCurrentHeader(e, s.node.GetStatus().IsCurrent)
 	return e.switchPool(pool)
 }
 

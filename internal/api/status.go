@@ -42,7 +42,7 @@ func (s *Server) waitForStatus(r *http.Request) error {
 		return newBadRequest("confirm is %.40q, expected true or false", query.Get("confirm"))
 	}
 	if round > 0 {
-		if err := waitForRound(r, round-1, s.node.WaitUntilCurrent); err != nil {
+		if err := s.waitForRound(r, round-1, s.node.WaitUntilCurrent); err != nil {
 			return err
 		}
 	}

@@ -39,7 +39,7 @@ func (s *Server) waitForDownloadSlot(r *http.Request) (round uint64, err error) 
 	if round, err = parseRound(r); err != nil {
 		return 0, err
 	}
-	if err := waitForRound(r, round, s.node.WaitForModel); err != nil {
+	if err := s.waitForRound(r, round, s.node.WaitForModel); err != nil {
 		return 0, err
 	}
 	pool := s.pools.currentModels
