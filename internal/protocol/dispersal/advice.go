@@ -87,7 +87,7 @@ func (a *advisor) computeLead(measurements Measurements) time.Duration {
 	// covers a measurement that is too low.
 	reserve := min(measurements.TransferTime, a.timing.Grace()) / 2
 	measuredLead = max(measuredLead, measurements.TransferTime*7/4+reserve-a.timing.Grace())
-	return max(uploadLead, a.timing.PublishMargin()+max(measuredLead, a.transferLead))
+	return max(uploadLead, a.timing.PublishMargin()+max(measuredLead, a.transferLead, 0))
 }
 
 func (r *roundState) getSlowestUplinkMbit() float64 {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -129,17 +128,15 @@ func TestLightNodeFollowsTheMedianTransferTimeOfItsNeighbors(t *testing.T) {
 
 // A period of 8 s has a margin of 1 s, so a fast upload stores this lead. See journal/bugs/bug-own-files-trusted.md.
 func TestStoredLeadIsRaisedToTheMargin(t *testing.T) {
-	knownbug.ExpectFailure(t, "the lead is 1s, expected at least the margin of 2s", func(t *testing.T) {
-		measurements, err := DecodeMeasurements(Measurements{Leads: [8]time.Duration{time.Second}}.Encode())
-		if err != nil {
-			t.Fatal(err)
-		}
-		f := newFixture(t, false, 1000)
-		f.machine.SetMeasurements(measurements)
-		if lead, margin := f.GetPublishLead(), f.timing.PublishMargin(); lead < margin {
-			t.Errorf("the lead is %v, expected at least the margin of %v", lead, margin)
-		}
-	})
+	measurements, err := DecodeMeasurements(Measurements{Leads: [8]time.Duration{time.Second}}.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := newFixture(t, false, 1000)
+	f.machine.SetMeasurements(measurements)
+	if lead, margin := f.GetPublishLead(), f.timing.PublishMargin(); lead < margin {
+		t.Errorf("the lead is %v, expected at least the margin of %v", lead, margin)
+	}
 }
 
 func FuzzStoredMeasurements(fuzzer *testing.F) {

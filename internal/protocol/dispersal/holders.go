@@ -219,7 +219,7 @@ func (r *Round) AddProgressNote(now time.Duration, creator genesis.Participant, 
 	}
 	r.holders.noted[index] = int(binary.BigEndian.Uint16(body))
 	if r.holders.noted[index] < r.holders.noted[r.creator] && !r.closedAt.IsSet() {
-		r.advisor.transferMeter.slowerHolderAt = now
+		r.advisor.transferMeter.slowerNoteTimes[index] = now
 	}
 }
 

@@ -92,8 +92,8 @@ type transferMeter struct {
 	isDone        bool
 	// sample is the transfer time of this round, once isDone is set.
 	sample time.Duration
-	// slowerHolderAt is when a holder last reported less progress than this node, before the closing.
-	slowerHolderAt time.Duration
+	// slowerNoteTimes holds when each creator last reported less progress than this node, before the closing.
+	slowerNoteTimes []time.Duration
 	// busyTime is the part of the transfer that precedes the closing.
 	busyTime time.Duration
 	idle     idleMeter
@@ -114,7 +114,10 @@ func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSe
 	}
 	slices.Sort(times)
 	ownTime, start := times[(len(times)-1)*(stragglerDivisor-1)/stragglerDivisor], a.getMedianHeaderTime(now)
-	a.transferMeter.busyTime = min(max(ownTime, a.transferMeter.slowerHolderAt-start), now-start)
+	// One of f+1 slower holders is honest.
+	noteTimes := slices.Sorted(slices.Values(a.transferMeter.slowerNoteTimes))
+	slowerHolderAt := noteTimes[len(noteTimes)-1-a.Config.FaultBound()]
+	a.transferMeter.busyTime = min(max(ownTime, slowerHolderAt-start), now-start)
 }
 
 // hasNoSource reports whether participant's update has starved without progress for a ChunkTimeout, and only silent neighbours offer

@@ -186,6 +186,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.groupPriorities = make([]priority, memberCount)
 	r.applyLinkRate(machine.Take(&m.measuredMbit))
 	m.measurements.WindowBytes = cmp.Or(m.measurements.WindowBytes, r.getInitialWindowBytes())
+	r.advisor.transferMeter.slowerNoteTimes = make([]time.Duration, len(r.Config.FullNodes))
 	r.advisor.transferLead = r.advisor.computeTransferLead()
 	if r.isFull() {
 		r.holders.initializeHolders()

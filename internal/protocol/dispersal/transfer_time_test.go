@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,17 +10,17 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// Substitutes complete the endorsements 4 s after the closing.
+// Substitutes complete the endorsements 4 s after the closing. Up to f = 5 slower holders may all be faulty
+// (journal/bugs/bug-progress-notes-lengthen-the-lead.md).
 func TestWaitForTheDeadlineIsNoTransferTime(t *testing.T) {
-	for _, isHolderSlow := range []bool{false, true} {
+	for slowCount, expected := range map[int]time.Duration{0: 5 * time.Second, 5: 5 * time.Second, 6: 64 * time.Second} {
 		f := newMeasuredFixture(t, true, 100)
 		f.addHeaders(f.order...)
 		f.advance(time.Second)
 		f.storeChunks(allChunks, f.order...)
-		expected := 5 * time.Second
-		if f.advance(59 * time.Second); isHolderSlow {
-			f.AddProgressNote(f.now, f.getPeerAt(0), []byte{0, labCount / 2, 0, 0})
-			expected = 64 * time.Second
+		f.advance(59 * time.Second)
+		for _, holder := range slices.DeleteFunc(slices.Clone(f.Config.FullNodes), func(id genesis.Participant) bool { return id == f.Self })[:slowCount] {
+			f.AddProgressNote(f.now, holder, []byte{0, labCount / 2, 0, 0})
 		}
 		f.advance(time.Minute)
 		f.closeRound(f.order...)
