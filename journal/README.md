@@ -32,6 +32,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [grace-steps](grace-steps.md) | A grace period that needs a quorum |
 | [giving-up](giving-up.md) | When a node stops waiting for an update |
 | [round-clock](round-clock.md) | The round clock and the held answer |
+| [deadline-query](deadline-query.md) | Confirming a deadline without calling every node |
 | [stopped-leaders](stopped-leaders.md) | Stopped leaders |
 | [timing](timing.md) | One schedule for all timers |
 | [flooders](flooders.md) | Flooders, early cutters and dripping full nodes |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
@@ -15,6 +16,8 @@ import (
 type sampler struct {
 	role  Role
 	query *query
+	// peers outlasts a query, so that the next one calls further nodes.
+	peers *fetch.Rotation
 	// nextSample is when the next neighbour is asked.
 	nextSample          time.Duration
 	isDeadlineAnnounced bool
@@ -23,9 +26,10 @@ type sampler struct {
 func (m *Machine) resetClock() {
 	m.sampler.query.Cancel()
 	role := FindRole(m.head.Config, m.options.Key)
-	m.sampler = sampler{role: role, nextSample: m.now}
+	m.sampler = sampler{role: role, peers: role.OrderPeers(), nextSample: m.now}
 	m.clock.Reset(roundclock.Round{
-		Number: m.head.CertifiedRound + 1, Config: role.Config, Schedule: m.getSchedule(), IsFull: role.IsFull, QuorumSize: role.GetQuorumSize(),
+		Number: m.head.CertifiedRound + 1, Config: role.Config, Schedule: m.getSchedule(), IsFull: role.IsFull,
+		QuorumSize: role.GetQuorumSize(), ConfirmationLead: maxSampleSize,
 	})
 }
 
@@ -79,13 +83,17 @@ func (m *Machine) updateClock() {
 		s.nextSample = m.now + m.timing.PollInterval
 		m.sampleNeighbors(1)
 	}
-	if m.clock.Update(m.now, roundclock.Conditions{
+	missingCount := m.clock.Update(m.now, roundclock.Conditions{
 		History: m.classifyHistory(), IsOpen: m.isClockRoundOpen(), IsDecided: m.head.Decision != nil, IsCPUSaturated: m.queries.IsCPUSaturated,
-	}) != roundclock.QueryRunning {
+	})
+	switch {
+	case missingCount == 0:
 		s.query.Cancel()
-	} else if s.query == nil {
+	case s.query.IsActive():
+		s.query.Required = s.query.GetAcceptedCount() + missingCount
+	default:
 		s.query = m.queries.Start(&query{
-			Peers: s.role.OrderPeers(), Required: s.role.GetQuorumSize(), BuildRequest: encodeProgressRequest, Finish: m.clock.EndQuery,
+			Peers: s.peers, Required: missingCount, BuildRequest: encodeProgressRequest,
 			Accept: func(_ genesis.Participant, reply *Input) bool { return reply != nil && reply.isPromptSample },
 		})
 	}

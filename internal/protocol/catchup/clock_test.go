@@ -109,7 +109,7 @@ func TestSamplesOfAnotherRoundMoveNothing(t *testing.T) {
 	}
 }
 
-func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
+func TestSuspendedNodeWithoutAQuorumIsCurrentWithAnEarlierAdvice(t *testing.T) {
 	c := newCluster(t, 40)
 	c.certifyRound(c.nodes, missing)
 	n := c.nodes[0]
@@ -121,8 +121,9 @@ func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
 	}
 	c.splitAt(maxSampleSize + 1)
 	c.RunFor(10 * time.Second)
-	if c.runFor(5 * time.Second); n.GetState() != StateCurrent || n.IsCurrent(1) {
-		t.Fatalf("in state %d with the deadline %v, IsCurrent is %v", n.GetState(), n.GetDeadline(), n.IsCurrent(1))
+	c.runFor(5 * time.Second)
+	if uncertainty, _ := n.clock.GetUncertainty(c.Now()); uncertainty != lateDeadline-networkDeadline || !n.IsCurrent(1) {
+		t.Fatalf("the deadline is %v, its uncertainty is %v, and IsCurrent is %v", n.GetDeadline(), uncertainty, n.IsCurrent(1))
 	}
 	c.heal()
 	if c.runFor(2 * time.Second); !n.IsCurrent(1) || n.GetDeadline() != machine.At(networkDeadline) {
@@ -154,26 +155,84 @@ func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
 	light.SetHead(c.Now(), light.store.GetHead())
 	light.OpenRound(c.Now())
 	light.SetDeadline(c.Now(), lateDeadline, roundclock.Observed)
-	if ready := light.Ready(); light.IsCurrent(2) || len(ready.Calls) < c.Config.Quorum() {
-		t.Errorf("IsCurrent is %t with %d calls, expected false with a quorum of calls", light.IsCurrent(2), len(ready.Calls))
+	if ready := light.Ready(); !light.IsCurrent(2) || len(ready.Calls) < c.Config.Quorum() {
+		t.Errorf("IsCurrent is %t with %d calls, expected true with a quorum of calls", light.IsCurrent(2), len(ready.Calls))
 	}
 }
 
 // The light node reaches only its uplinks, so no clock query completes.
-func TestNodeWithoutAQuorumIsCurrentInTheRoundAfterAnInterruption(t *testing.T) {
+func TestNodeWithoutAQuorumStopsQueryingInTheRoundAfterAnInterruption(t *testing.T) {
 	c, light := newClockCluster(t)
 	for _, n := range c.nodes[3:10] {
 		n.side = 1
 	}
 	c.setDeadlines(networkDeadline)
 	light.SetDeadline(c.Now(), networkDeadline, roundclock.Estimated)
-	if c.runFor(5 * time.Second); light.IsCurrent(1) {
-		t.Fatal("the node is current with an unconfirmed deadline")
+	if c.runFor(5 * time.Second); !light.IsCurrent(1) || !light.sampler.query.IsActive() {
+		t.Fatalf("the query is active: %v; %s", light.sampler.query.IsActive(), light.ExplainState())
 	}
 	c.certifyRound(c.nodes, missing)
 	c.setDeadlines(networkDeadline)
 	light.SetDeadline(c.Now(), networkDeadline, roundclock.Observed)
-	if c.runFor(time.Second); !light.IsCurrent(2) {
-		t.Errorf("the node has seen the round close, and is not current: %s", light.ExplainState())
+	if c.runFor(time.Second); !light.IsCurrent(2) || light.sampler.query.IsActive() {
+		t.Errorf("the node has seen the round close, and the query is active: %v; %s", light.sampler.query.IsActive(), light.ExplainState())
+	}
+}
+
+// newLargeClockCluster returns 100 current full nodes in round 2. Every third has firstDeadline, and the others networkDeadline.
+func newLargeClockCluster(t *testing.T, firstDeadline time.Duration) (c *cluster, light *testNode) {
+	c = newCluster(t, 100)
+	c.certifyRound(c.nodes, missing)
+	light = c.nodes[100]
+	for _, n := range c.nodes[1:] {
+		c.connectNodes(n, c.nodes[0])
+	}
+	c.connectNodes(light, c.nodes[2])
+	c.runFor(time.Second)
+	for index, n := range c.nodes[:100] {
+		n.SetDeadline(c.Now(), []time.Duration{networkDeadline, networkDeadline, firstDeadline}[index%3], roundclock.Observed)
+	}
+	return c, light
+}
+
+// See journal/bugs/bug-long-round-holds-back-trainers.md.
+func TestCorrectDeadlineIsConfirmedWithoutCallingAllNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstDeadline time.Duration
+		basis         roundclock.Basis
+		maxMeanCount  int
+	}{
+		"estimate":        {networkDeadline, roundclock.Estimated, 25},
+		"f false samples": {0, roundclock.Observed, 55},
+	} {
+		c, light := newLargeClockCluster(t, test.firstDeadline)
+		callers := []*testNode{light}
+		for index := 1; index < 100; index += 3 {
+			callers = append(callers, c.nodes[index])
+			c.connectNodes(c.nodes[index], c.nodes[2])
+		}
+		for _, n := range callers {
+			n.SetDeadline(c.Now(), networkDeadline, test.basis)
+			n.callCount = 0
+		}
+		c.runFor(3 * time.Second)
+		callCount := 0
+		for _, n := range callers {
+			if callCount += n.callCount; n.GetDeadline() != machine.At(networkDeadline) || n.sampler.query.IsActive() {
+				t.Errorf("%s: node %d has the deadline %v, and its query is active: %t", name, n.id, n.GetDeadline(), n.sampler.query.IsActive())
+			}
+		}
+		mean := callCount / len(callers)
+		if t.Logf("%s: %d calls", name, mean); mean > test.maxMeanCount {
+			t.Errorf("%s: a node makes %d calls, expected at most %d", name, mean, test.maxMeanCount)
+		}
+	}
+}
+
+func TestLateDeadlineFallsAlthoughFNodesConfirmIt(t *testing.T) {
+	c, light := newLargeClockCluster(t, lateDeadline)
+	light.SetDeadline(c.Now(), lateDeadline, roundclock.Estimated)
+	if c.runFor(time.Second); light.GetDeadline() != machine.At(networkDeadline) {
+		t.Errorf("the deadline is %v, expected %v", light.GetDeadline(), networkDeadline)
 	}
 }

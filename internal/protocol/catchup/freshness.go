@@ -239,7 +239,7 @@ func (m *Machine) GetState() State {
 // IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
 // the newest round may still be on its way. The answer is valid until GetExpiryTime.
 func (m *Machine) IsCurrent(finalizedRound uint64) bool {
-	return m.freshness.state == StateCurrent && !m.clock.IsUnconfirmed() && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.GetDecidedRound()
+	return m.freshness.state == StateCurrent && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.GetDecidedRound()
 }
 
 func (m *Machine) classifyHistory() roundclock.History {
@@ -263,8 +263,6 @@ func (m *Machine) GetExpiryTime() time.Duration {
 func (m *Machine) ExplainState() string {
 	c := &m.freshness
 	switch {
-	case c.state == StateCurrent && m.clock.IsUnconfirmed():
-		return fmt.Sprintf("waiting for a quorum of full nodes to report the deadline of round %d", m.head.CertifiedRound+1)
 	case c.state == StateCurrent:
 		return fmt.Sprintf("fetching the model of round %d", m.head.CertifiedRound)
 	case c.state == StateAwaitingQuorum:

@@ -247,6 +247,10 @@ func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis
 		if m.recordSample(input, sentAt); m.hasSameHistory(input) {
 			m.freshness.replyTime = max(m.freshness.replyTime, sentAt)
 		}
+		// The spare calls of a query that has ended count too, because their contradictions do.
+		if input.isPromptSample && m.queries.GetPeers(id) == m.sampler.peers {
+			m.clock.AddQueryReply(peer)
+		}
 	}
 	m.queries.HandleReply(now, id, peer, input)
 }

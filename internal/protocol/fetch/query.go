@@ -181,6 +181,14 @@ func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, outp
 // GetStartTime returns when a call was issued. It is valid until HandleReply, also if the query has ended.
 func (s *Queries[R]) GetStartTime(id machine.CallID) time.Duration { return s.calls[id].startTime }
 
+// GetPeers returns the Query.Peers of a call until HandleReply, or nil for an unknown id.
+func (s *Queries[R]) GetPeers(id machine.CallID) *Rotation {
+	if query := s.calls[id].query; query != nil {
+		return query.Peers
+	}
+	return nil
+}
+
 // HandleReply takes the outcome of a call. reply is nil if the call failed.
 func (s *Queries[R]) HandleReply(now time.Duration, id machine.CallID, peer genesis.Participant, reply *R) {
 	query := s.calls[id].query

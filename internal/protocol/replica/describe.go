@@ -49,7 +49,22 @@ func (r *Replica) getPublishLead() time.Duration {
 		lead = r.round.transfer.GetPublishLead()
 	}
 	schedule := r.timing.GetSchedule(r.round.Config, r.round.PeriodState)
-	return min(lead+timing.GetDiskLead(r.storage.GetFsyncTime()), schedule.MaxPublishLead()) + schedule.HeaderSpread()
+	lead = min(lead+timing.GetDiskLead(r.storage.GetFsyncTime()), schedule.MaxPublishLead()) + schedule.HeaderSpread()
+	return lead + r.getClockLead(lead)
+}
+
+// getClockLead returns what a doubtful deadline adds to lead. Until samples arrive it is half of the time to train: a trainer
+// may read the advice only once, and one that polls it must not publish at once.
+func (r *Replica) getClockLead(lead time.Duration) time.Duration {
+	clock := r.catchUp.GetClock()
+	if clock == nil {
+		return 0
+	}
+	uncertainty, isKnown := clock.GetUncertainty(r.now)
+	if deadline, _ := r.round.deadline.Get(); !isKnown {
+		return max(uncertainty, (deadline-r.round.openedAt-lead)/2)
+	}
+	return uncertainty
 }
 
 func (r *Replica) describeSigning(snapshot *Snapshot) {

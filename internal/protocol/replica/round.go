@@ -53,6 +53,7 @@ type round struct {
 	deadline machine.Deadline
 	// postponement is what a saturated CPU adds to deadline.
 	postponement time.Duration
+	openedAt     time.Duration
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission

@@ -9,6 +9,7 @@ import (
 // startTimer gives the round that has just opened its initial deadline, which is an upper bound of the network's.
 // Round 1 waits for a quorum's online notes. A round that opens again keeps its earlier deadline.
 func (r *Replica) startTimer() {
+	r.round.openedAt = r.now
 	if number := r.round.Round; number > 1 {
 		at, basis := r.closing.GetDeadline(r.now, number, r.getSchedule())
 		r.catchUp.SetDeadline(r.now, at, basis)

@@ -28,16 +28,6 @@ const (
 	HistoryCurrent
 )
 
-// QueryState is the state of the call to all full nodes, which runs at most once per round.
-type QueryState uint8
-
-// The values of QueryState.
-const (
-	QueryNotStarted QueryState = iota
-	QueryRunning
-	QueryEnded
-)
-
 // continuity says whether the node can have missed the time of a closing. It outlasts a round.
 type continuity uint8
 
@@ -55,6 +45,8 @@ type Round struct {
 	IsFull   bool
 	// QuorumSize is the number of other full nodes that form a quorum with this node.
 	QuorumSize int
+	// ConfirmationLead is the number by which the replies that confirm a deadline must exceed the samples that contradict it.
+	ConfirmationLead int
 }
 
 // Conditions is the node's state at an Update.
@@ -68,7 +60,6 @@ type Clock struct {
 	round      Round
 	continuity continuity
 	basis      Basis
-	query      QueryState
 	deadline   machine.Deadline
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
@@ -76,6 +67,10 @@ type Clock struct {
 	samples     map[genesis.Participant]time.Duration
 	sorted      []time.Duration
 	promptPeers map[genesis.Participant]bool
+	// queriedPeers have replied promptly to the query, which calls the full nodes in a random order.
+	queriedPeers map[genesis.Participant]bool
+	// firstSampleAt is when the first sample arrived.
+	firstSampleAt time.Duration
 	// stored is the argument of Resume until it is applied, at resumeAt, or discarded.
 	stored   machine.Deadline
 	resumeAt time.Duration
@@ -86,7 +81,10 @@ func (c *Clock) Reset(round Round) {
 	if c.continuity == rejoined {
 		c.continuity = continuous
 	}
-	*c = Clock{round: round, continuity: c.continuity, samples: map[genesis.Participant]time.Duration{}, promptPeers: map[genesis.Participant]bool{}}
+	*c = Clock{
+		round: round, continuity: c.continuity, samples: map[genesis.Participant]time.Duration{},
+		promptPeers: map[genesis.Participant]bool{}, queriedPeers: map[genesis.Participant]bool{},
+	}
 }
 
 // Start lowers the deadline to at.
@@ -123,6 +121,9 @@ func (c *Clock) AddSample(now time.Duration, peer genesis.Participant, timeLeft 
 	if isPrompt {
 		c.promptPeers[peer] = true
 	}
+	if len(c.samples) == 0 {
+		c.firstSampleAt = now
+	}
 	at := now + min(timeLeft, c.round.Schedule.Period)
 	if previous, isKnown := c.samples[peer]; isKnown {
 		index, _ := slices.BinarySearch(c.sorted, previous)
@@ -152,43 +153,78 @@ func (c *Clock) GetTimeLeft(now time.Duration) (timeLeft time.Duration, isKnown 
 	return max(at-now, 0), isSet && !c.IsResuming()
 }
 
-// IsUnconfirmed reports whether the node, after an interruption, still asks for the deadline. A query that started
-// later does not count, because one false sample can cause it.
-func (c *Clock) IsUnconfirmed() bool {
-	return c.IsResuming() || c.query == QueryRunning && c.continuity != continuous
+// GetUncertainty returns by how much the deadline is probably late. It is 0 unless the node's own observations make the deadline
+// doubtful. The first samples may all be false, so isKnown is false until enough have arrived, or have had the time to.
+func (c *Clock) GetUncertainty(now time.Duration) (uncertainty time.Duration, isKnown bool) {
+	deadline, isSet := c.deadline.Get()
+	if stored, isResuming := c.stored.Get(); isResuming && isSet {
+		uncertainty = max(deadline-stored, 0)
+	}
+	sampleCount := len(c.sorted)
+	switch {
+	case !isSet || !c.isEstimate() && c.continuity == continuous:
+		return uncertainty, true
+	case sampleCount == 0:
+		return uncertainty, false
+	case sampleCount < min(c.round.ConfirmationLead, c.round.QuorumSize) && now < c.firstSampleAt+c.round.Schedule.SlowCallAge:
+		return uncertainty, false
+	}
+	return max(uncertainty, deadline-c.sorted[sampleCount/2]), true
 }
 
-// EndQuery says that a quorum has replied promptly to the query.
-func (c *Clock) EndQuery() { c.query = QueryEnded }
+func (c *Clock) isEstimate() bool {
+	return c.basis == Estimated && len(c.promptPeers) < c.round.QuorumSize
+}
 
-// Update advances the states, and returns that of the query, which the caller runs.
-func (c *Clock) Update(now time.Duration, node Conditions) QueryState {
+// AddQueryReply says that peer has answered the query with a prompt sample.
+func (c *Clock) AddQueryReply(peer genesis.Participant) { c.queriedPeers[peer] = true }
+
+// Update advances the states, and returns the least number of further replies that the query needs. The caller runs it.
+func (c *Clock) Update(now time.Duration, node Conditions) (missingCount int) {
 	c.resolveStoredDeadline(now, node.History)
 	isRunning := node.IsOpen && !node.IsDecided && !c.IsOver(now)
-	if c.query == QueryRunning && (node.IsDecided || c.IsOver(now)) {
-		c.query = QueryEnded
-	} else if c.query == QueryNotStarted && isRunning && node.History != HistoryStarting && c.needsQuery(node.IsCPUSaturated) {
-		c.query = QueryRunning
+	if isRunning && node.History != HistoryStarting {
+		missingCount = c.countMissingReplies(node.IsCPUSaturated)
 	}
 	switch earliest := c.GetBounds().Earliest; {
 	case node.History != HistoryCurrent:
 		c.continuity = interrupted
-	case isRunning && c.query != QueryRunning:
+	case isRunning && missingCount == 0:
 		c.continuity = continuous
 	case isRunning && c.continuity == interrupted && earliest.IsSet() && !earliest.IsDue(now):
 		c.continuity = rejoined
 	}
-	return c.query
+	return missingCount
 }
 
-func (c *Clock) needsQuery(isCPUSaturated bool) bool {
-	earliest, hasSample := c.GetBounds().Earliest.Get()
-	if !c.deadline.IsSet() {
-		return hasSample && !c.round.IsFull // A full node starts the timer of round 1 by itself.
+// countMissingReplies implements a sequential test. Two thirds of the random replies are honest, so a correct deadline gains
+// its lead after a number of calls that does not depend on the number of full nodes. A late one loses ground, and the query
+// widens until f+1 samples lower it. See journal/deadline-query.md.
+func (c *Clock) countMissingReplies(isCPUSaturated bool) int {
+	quorumCount := max(c.round.QuorumSize-len(c.queriedPeers), 0)
+	deadline, isSet := c.deadline.Get()
+	if !isSet {
+		// A full node starts the timer of round 1 by itself.
+		if len(c.sorted) == 0 || c.round.IsFull {
+			return 0
+		}
+		return quorumCount
 	}
 	// On saturated CPUs the deadlines of all nodes differ, and their queries would take a TLS handshake for each pair of nodes.
-	isContradicted := !isCPUSaturated && hasSample && !c.deadline.IsDue(earliest+c.round.Schedule.ClockTolerance())
-	return isContradicted || c.basis == Estimated && len(c.promptPeers) < c.round.QuorumSize
+	contradictionCount := 0
+	if !isCPUSaturated {
+		contradictionCount, _ = slices.BinarySearch(c.sorted, deadline-c.round.Schedule.ClockTolerance())
+	}
+	if contradictionCount == 0 && !c.isEstimate() || quorumCount == 0 {
+		return 0
+	}
+	lead := len(c.queriedPeers) - contradictionCount
+	for peer := range c.queriedPeers {
+		if contradictionCount > 0 && c.samples[peer] <= c.sorted[contradictionCount-1] {
+			lead--
+		}
+	}
+	return min(max(c.round.ConfirmationLead-lead, 0), quorumCount)
 }
 
 func (c *Clock) resolveStoredDeadline(now time.Duration, history History) {

@@ -13,7 +13,7 @@ type Basis uint8
 // The values of Basis.
 const (
 	Observed  Basis = iota // from steps of the previous round that the node saw when the others did
-	Estimated              // from the opening, or from steps of which it may have learned late; it needs a quorum's samples
+	Estimated              // from the opening, or from steps of which it may have learned late; samples must confirm it
 )
 
 // Closing records when the node learned that a round is closed, which is late but never early.

@@ -10,7 +10,7 @@ const (
 	GracePollInterval = 10 * time.Second
 )
 
-// ClockTolerance is by how much a sample may precede a node's deadline before the node asks all full nodes: 1.7 s.
+// ClockTolerance is by how much a sample may precede a node's deadline before the node asks further full nodes: 1.7 s.
 func (s Schedule) ClockTolerance() time.Duration { return min(2*s.Dissemination(), s.PublishMargin()) }
 
 // UplinkRotation is the interval at which a light node without a new certificate replaces an uplink: 30 s.

@@ -24,8 +24,9 @@ kind = "withhold_key"
 nodes = "7"
 `
 
-// A trainer may read the advice only once, as soon as its node is current in a round.
-func TestCurrentNodeNeverReportsALateDeadline(t *testing.T) {
+// A trainer may read the advice only once, as soon as its node is current in a round. The time that it reports is the deadline
+// without what the node adds to its lead until it has confirmed that.
+func TestCurrentNodeNeverGivesLateAdvice(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
@@ -60,9 +61,12 @@ func TestCurrentNodeNeverReportsALateDeadline(t *testing.T) {
 				isBetweenBatches := n.replica.GetNextTick() > n.Now()
 				if status := n.getStatus(); isBetweenBatches && status.IsCurrent && status.Round == round && status.Phase == replica.PhaseOpen {
 					deadline := n.Now() + status.TimeToDeadline
-					if firstReports[[2]uint64{uint64(n.id), round}] = deadline; earliest[round] == 0 || deadline < earliest[round] {
+					if earliest[round] == 0 || deadline < earliest[round] {
 						earliest[round] = deadline
 					}
+					n.host.After(2*time.Second, func() {
+						firstReports[[2]uint64{uint64(n.id), round}] = deadline - max(status.PublishLead-n.getStatus().PublishLead, 0)
+					})
 				} else if isBetweenBatches && !status.IsCurrent && !slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return fault.Nodes.Contains(int(n.id)) }) {
 					t.Errorf("node %d has had no fault, and is not current in round %d: %s", n.id, round, status.StallReason)
 				} else if status.Round <= round {

@@ -66,3 +66,19 @@ func simulateClockScenario(t *testing.T, path string, seed uint64) *history.Repo
 	}
 	return report
 }
+
+// Round 2 exceeds the certificate timeout, and every quorum needs the slow node 3. See journal/bugs/bug-long-round-holds-back-trainers.md.
+func TestLongRoundCostsNoUpdateOfTheNext(t *testing.T) {
+	report := parseScenarioRun(t, `
+labs = 4
+rounds = 3
+genesis = {round_period = "20s"}
+host = [{false_refusal_rate = 0.0}]
+link = [{round_trip = "175ms"}, {nodes = "3", round_trip = "1600ms"}]
+publish = [{advised = true}]
+fault = [{kind = "kill", nodes = "0", round = 2, offset = "2s"}, {kind = "pause", nodes = "1", round = 2, offset = "2s", duration = "38s"}]
+`).run(t.Context())
+	if labs := report.Rounds[2].HonestLabs; labs[history.LabAccepted].String() != "1-3" {
+		t.Errorf("round 3 has %v, expected labs 1-3 accepted", labs)
+	}
+}
