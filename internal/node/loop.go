@@ -75,6 +75,7 @@ func (l *loop) close() (err error) {
 		err = n.host.Close()
 	}
 	n.goroutines.Wait()
+	l.storage.advisory.writePending()
 	return errors.Join(err, n.closeStores())
 }
 

@@ -62,7 +62,7 @@ func Start(options Options) (*Node, error) {
 		tasks: inbox.New[task](), wakeups: make(chan struct{}, 1), publishSlot: semaphore.NewWeighted(1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	l := &loop{node: n, storage: &storage{sharedStore: sharedStore{n}}}
+	l := &loop{node: n, storage: &storage{sharedStore: sharedStore{n}, advisory: newAdvisoryFiles(options.FS, n.logger)}}
 	if err := l.open(); err != nil {
 		n.stop(err)
 		if n.host == nil && options.Listener != nil {
@@ -74,6 +74,7 @@ func Start(options Options) (*Node, error) {
 	l.advance()
 	n.host.Start()
 	n.goroutines.Go(n.announceRosters)
+	n.goroutines.Go(func() { l.storage.advisory.runWriter(n.ctx) })
 	n.goroutines.Go(n.prepareAnomalies)
 	n.goroutines.Go(n.followDelegate)
 	go func() {

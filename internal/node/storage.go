@@ -32,6 +32,7 @@ var errDataLost = errors.New("the data directory was emptied or replaced while t
 type storage struct {
 	sharedStore
 	signerState replica.SignerState
+	advisory    *advisoryFiles
 	// auditor is created by the first round of a full node.
 	auditor *audit.Auditor
 	// chunks are those of the open payloads, or nil.

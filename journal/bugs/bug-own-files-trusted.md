@@ -26,7 +26,7 @@ Verification decodes the proof with the same function as `Output`, and its cache
 **In practice.** The file has no checksum, so an edit or a damaged digit suffices. By the code, an intact file does too: the margin is an eighth of the period, up to 2 s, so a lead from a period under 16 s
 can be below the margin of a longer period. That also holds for the leads in memory, without a restart. The next timed upload ends it. No such change of the period was run.
 
-**Fix, not built.** `computeLead` returns at least `PublishMargin`.
+**Fix.** `computeLead` returns at least `PublishMargin`.
 
 ## An oversized file is read whole
 

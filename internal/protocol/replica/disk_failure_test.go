@@ -12,11 +12,10 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// failingStorage fails GetDecision and SaveMeasurements while err is set.
+// failingStorage fails GetDecision while err is set.
 type failingStorage struct {
 	Storage
-	err          error
-	measurements []byte
+	err error
 }
 
 func (s *failingStorage) GetDecision(round uint64) (certificate.Decision, error) {
@@ -24,13 +23,6 @@ func (s *failingStorage) GetDecision(round uint64) (certificate.Decision, error)
 		return certificate.Decision{}, s.err
 	}
 	return s.Storage.GetDecision(round)
-}
-
-func (s *failingStorage) SaveMeasurements(data []byte) error {
-	if s.err == nil {
-		s.measurements = data
-	}
-	return s.err
 }
 
 func (f *fixture) runNextMaintenance() {
@@ -50,17 +42,6 @@ func TestDecisionThatCouldNotBeReadIsHandledBeforeTheRoundReopens(t *testing.T) 
 	storage.err = nil
 	if f.runNextMaintenance(); !slices.Contains(f.log, "event decision 1") || f.round == nil {
 		t.Errorf("the log is %q, expected the decision and an open round", f.log)
-	}
-}
-
-func TestFailedWriteOfMeasurementsIsRepeated(t *testing.T) {
-	f := newFixture(t)
-	storage := &failingStorage{Storage: f.storage, err: syscall.ENOSPC}
-	f.storage, f.dispersalOutput.Measurements = storage, []byte("rates")
-	f.run()
-	storage.err = nil
-	if f.runNextMaintenance(); string(storage.measurements) != "rates" {
-		t.Errorf("the stored measurements are %q", storage.measurements)
 	}
 }
 

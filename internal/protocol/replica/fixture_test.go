@@ -127,10 +127,10 @@ func (fakeStorage) AddAddressRecords([][]byte) error       { return nil }
 func (fakeStorage) LoadSigner() SignerState                { return SignerState{} }
 func (fakeStorage) SaveSignerRecord(signer.Record) error   { return nil }
 func (fakeStorage) LoadMeasurements() ([]byte, error)      { return nil, nil }
-func (fakeStorage) SaveMeasurements([]byte) error          { return nil }
+func (fakeStorage) SaveMeasurements([]byte)                {}
 func (fakeStorage) GetFsyncTime() time.Duration            { return 0 }
 func (fakeStorage) LoadTimer() ([]byte, error)             { return nil, nil }
-func (fakeStorage) SaveTimer([]byte) error                 { return nil }
+func (fakeStorage) SaveTimer([]byte)                       {}
 func (fakeStorage) ClosePayloads(certificate.Table) error  { return nil }
 func (s fakeStorage) Reopen() error                        { return s.f.writeError }
 

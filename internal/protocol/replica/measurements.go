@@ -19,15 +19,5 @@ func (r *Replica) saveMeasurements(data []byte) {
 		return
 	}
 	r.measurements, _ = dispersal.DecodeMeasurements(data) // data is a result of Measurements.Encode.
-	r.unsavedMeasurements = nil
-	if err := r.storage.SaveMeasurements(data); err != nil {
-		r.unsavedMeasurements = data
-		r.logger.Warn("the link measurements are not stored", "error", err)
-	}
-}
-
-func (r *Replica) retryMeasurements() {
-	if r.unsavedMeasurements != nil && r.diskFailure == nil && r.storage.SaveMeasurements(r.unsavedMeasurements) == nil {
-		r.unsavedMeasurements = nil
-	}
+	r.storage.SaveMeasurements(data)
 }

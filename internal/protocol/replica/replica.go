@@ -126,8 +126,6 @@ type Replica struct {
 	unsavedEvidence []certificate.Evidence
 	// measurements is the last record that was restored, or that dispersal has asked to store.
 	measurements dispersal.Measurements
-	// unsavedMeasurements is what retryMeasurements has yet to store, or nil.
-	unsavedMeasurements []byte
 }
 
 // New restores a Replica from options.Storage.
@@ -170,7 +168,6 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	if now >= r.nextMaintenance {
 		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
-		r.retryMeasurements()
 		r.updateSuspensions()
 		r.maintainMesh()
 		r.announceLongDownload()

@@ -25,12 +25,13 @@ type Storage interface {
 
 	LoadSigner() SignerState
 	SaveSignerRecord(signer.Record) error
-	// LoadMeasurements returns the data of the last SaveMeasurements, or nil. An error from either is no disk failure.
+	// LoadMeasurements returns the data of the last SaveMeasurements, or nil. An error is no disk failure.
 	LoadMeasurements() ([]byte, error)
-	SaveMeasurements(data []byte) error
+	// SaveMeasurements writes in the background, so a crash can leave older data.
+	SaveMeasurements(data []byte)
 	// LoadTimer and SaveTimer do the same for the time that is left to the deadline.
 	LoadTimer() ([]byte, error)
-	SaveTimer(data []byte) error
+	SaveTimer(data []byte)
 	// OpenWAL opens or creates the WAL of round, and deletes those of earlier rounds but one.
 	OpenWAL(round uint64) (WAL, WALContents, error)
 	// GetFsyncTime returns the time that one fsync took in the last OpenWAL.

@@ -27,9 +27,7 @@ func (r *Replica) saveTimer() {
 		return
 	}
 	r.nextTimerSave = r.now + timing.TimerSaveInterval
-	if err := r.storage.SaveTimer(r.encodeTimer(max(deadline-r.now, 0))); err != nil {
-		r.logger.Warn("the time to the deadline is not stored", "error", err)
-	}
+	r.storage.SaveTimer(r.encodeTimer(max(deadline-r.now, 0)))
 }
 
 // resumeTimer offers the record of saveTimer as the deadline of the round that has just opened. The time since the record

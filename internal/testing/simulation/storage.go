@@ -154,21 +154,17 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 
 func (s *storage) LoadMeasurements() ([]byte, error) { return s.disk.measurements, nil }
 
-func (s *storage) SaveMeasurements(data []byte) error {
-	return s.replaceFile(&s.disk.measurements, data)
-}
+func (s *storage) SaveMeasurements(data []byte) { s.replaceFile(&s.disk.measurements, data) }
 
 func (s *storage) LoadTimer() ([]byte, error) { return s.disk.timer, nil }
 
-func (s *storage) SaveTimer(data []byte) error { return s.replaceFile(&s.disk.timer, data) }
+func (s *storage) SaveTimer(data []byte) { s.replaceFile(&s.disk.timer, data) }
 
-func (s *storage) replaceFile(file *[]byte, data []byte) error {
-	return s.writeDurably(0, func() error {
-		if s.writeError == nil {
-			*file = data
-		}
-		return s.writeError
-	})
+// replaceFile writes an advisory file, for which the event loop does not wait.
+func (s *storage) replaceFile(file *[]byte, data []byte) {
+	if s.writeError == nil {
+		*file = data
+	}
 }
 
 func (s *storage) LoadSigner() replica.SignerState {
