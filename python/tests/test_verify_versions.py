@@ -19,7 +19,7 @@ def read_stored_file(name: str, release: str = "0.2.0") -> bytes:
         return file.read()
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0.dev0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0.dev0", "0.4.0", "0.5.0"])
 @pytest.mark.parametrize(
     ("name", "expected"),
     [

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Usage: create-network.sh BINARY OUTPUT.tar.xz [DELAY]
 #
-# Runs a network with the binary of release 0.2.0, 0.3.0, 0.4.0.dev0 or 0.4.0, pauses it, and archives the node directories with
+# Runs a network with the binary of a release from 0.2.0 to 0.5.0, pauses it, and archives the node directories with
 # what the nodes reported. Labs 0 to 3 are founding full nodes. Lab 4 is banned, 5 is removed, 6 is a
 # light node and 7 an added full node. Lab 3 is killed before the pause. From 0.3.0 on it also rolls back to round 8.
 #
 # With DELAY it does not pause, but kills all nodes that many seconds after the deadline of a round with updates. Whether
-# that round is decided depends on the machine; the last line says so.
+# that round is decided depends on the machine; the last line says so. SETTINGS may add to the genesis table, as in ", fragment_count = 2".
 set -euo pipefail
 binary=$(realpath "$1")
 output=$(realpath "$2")
@@ -14,12 +14,12 @@ directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; rm -rf "$directory"' EXIT
 cd "$directory"
 
-cat >scenario.toml <<'END'
+cat >scenario.toml <<END
 seed = 1
 labs = 8
 full_nodes = 4
 rounds = 8
-genesis = {round_period = "3s", stripes = 3, outer_rate = 0.6, audit = {sketch_rounds = 64}}
+genesis = {round_period = "3s", stripes = 3, outer_rate = 0.6, audit = {sketch_rounds = 64}${SETTINGS-}}
 model = {parameters = 5000}
 adversary = [{kind = "equivocate", nodes = "4", rounds = "2"}]
 change = [{round = 2, add = "7", promote = "7"}, {round = 5, remove = "5"}]
@@ -31,7 +31,7 @@ cp run/genesis.toml network
 labs=(0 1 2 3 4 6 7)
 for lab in "${labs[@]}"; do
   mkdir "network/$lab"
-  cp -r run/*[-0]"$lab"/{data,lab.key,api.token,node.toml} "network/$lab"
+  cp -r run/*[-0]"$lab"/{data,lab.key,api*.token,node.toml} "network/$lab"
 done
 cd network
 
@@ -72,6 +72,7 @@ last_round=$(run_command 0 status --json | sed -n 's/.*"finalized_round": \([0-9
 run_command 0 model export -o expected/last.safetensors
 run_command 0 model export --checkpoint -o expected/last.checkpoint
 run_command 0 ledger export -o expected/ledger.csv
+download /v1/models >expected/models.json || true # Release 0.2.0 has no list.
 download /v1/evidence >expected/evidence.json
 download /v1/rounds/2 >expected/round-2.json
 download "/v1/rounds/$last_round" >expected/round-last.json
