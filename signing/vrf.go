@@ -19,6 +19,12 @@ func (p VRFProof) Verify(key PublicKey, message Message) bool {
 	return isValid
 }
 
+// IsWellFormed reports whether p decodes, which Output requires and Verify implies.
+func (p VRFProof) IsWellFormed() bool {
+	_, err := ecvrf.ProofToHash(p[:])
+	return err == nil
+}
+
 // Output returns the first 32 bytes of the output of a verified proof.
 func (p VRFProof) Output() Hash {
 	output, err := ecvrf.ProofToHash(p[:])

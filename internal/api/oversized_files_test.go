@@ -11,7 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/delegation"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -28,16 +27,14 @@ func TestOversizedFileIsNotReadWhole(t *testing.T) {
 		historyFileName:     func(fileSystem store.FS) { readWithRetainedFiles(fileSystem, historyFileName) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, `allocates \d+ bytes, expected at most`, func(t *testing.T) {
-				fileSystem := createSparseFile(t, name, fileBytes)
-				var before, after runtime.MemStats
-				runtime.ReadMemStats(&before)
-				readFile(fileSystem)
-				runtime.ReadMemStats(&after)
-				if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
-					t.Errorf("reading %s of %d bytes allocates %d bytes, expected at most %d", name, fileBytes, allocatedBytes, maxAllocatedBytes)
-				}
-			})
+			fileSystem := createSparseFile(t, name, fileBytes)
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			readFile(fileSystem)
+			runtime.ReadMemStats(&after)
+			if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
+				t.Errorf("reading %s of %d bytes allocates %d bytes, expected at most %d", name, fileBytes, allocatedBytes, maxAllocatedBytes)
+			}
 		})
 	}
 }

@@ -109,8 +109,8 @@ func (m *storedFragment) replayVersion1Round(round uint64) error {
 		return err
 	}
 	id := newAggregateID(round)
-	data, err := store.ReadFile(s.options.FS, id.String())
-	if err != nil || !s.isCertified(id, bytes.NewReader(data)) {
+	data := make([]byte, GetAggregateSize(s.history.GetConfig(round), round))
+	if count, _ := m.files[id].ReadAt(data, 0); count < len(data) || !s.isCertified(id, bytes.NewReader(data)) {
 		s.suspectFile(id)
 		return fmt.Errorf("the aggregate of round %d is %w", round, ErrUnavailable)
 	}

@@ -205,13 +205,13 @@ func (a *Archive) RetryUnreadableEvidence() (isIncomplete bool) {
 	fileSystem, name := a.evidenceLog.fileSystem, a.evidenceLog.name
 	retainedNames, err := listRetainedFiles(fileSystem, name)
 	for _, retainedName := range retainedNames {
-		data, isComplete, _ := readAvailableBlocks(fileSystem, path.Join(path.Dir(name), retainedName))
-		isIncomplete = isIncomplete || !isComplete
-		for _, record := range listIntactRecords(data) {
+		isComplete, _ := scanIntactRecords(fileSystem, path.Join(path.Dir(name), retainedName), func(record []byte) error {
 			if evidence, decodeError := certificate.Decode(record, certificate.ReadEvidence); decodeError == nil {
 				err = cmp.Or(err, a.PutEvidence(evidence))
 			}
-		}
+			return nil
+		})
+		isIncomplete = isIncomplete || !isComplete
 	}
 	return isIncomplete || err != nil
 }

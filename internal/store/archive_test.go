@@ -3,6 +3,8 @@ package store_test
 import (
 	"bytes"
 	"errors"
+	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -154,10 +156,40 @@ func FuzzSalvageLog(f *testing.F) {
 	must(AppendDurably(must(OpenLog(fileSystem, "log", nil)), []byte("record")))
 	f.Add(must(ReadFile(fileSystem, "log")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, record := range ListIntactRecords(data) {
+		fileSystem := memoryfs.New()
+		must(0, WriteFileAtomic(fileSystem, "log", data))
+		must(ScanIntactRecords(fileSystem, "log", func(record []byte) error {
 			if !bytes.Contains(data, append(MakeFrameHeader(uint32(len(record)), record), record...)) {
 				t.Fatalf("record %x has no valid frame", record)
 			}
-		}
+			return nil
+		}))
 	})
+}
+
+// The file has a damaged record, a gap that crosses a scan buffer's end at each offset of a marker, and 256 MiB of zeros.
+func TestSalvageOfAnOversizedLogKeepsItsRecordsInLittleMemory(t *testing.T) {
+	const markerBytes, maxAllocatedBytes = 24, 16 << 20
+	for extraBytes := range markerBytes {
+		fileSystem := must(NewOSFS(t.TempDir()))
+		log := must(OpenLog(fileSystem, "log", nil))
+		offset := must(AppendDurably(log, make([]byte, ScanBufferSize-markerBytes+extraBytes)))
+		must(AppendDurably(log, []byte("intact")))
+		file := must(fileSystem.OpenFile("log", os.O_RDWR))
+		if must(file.WriteAt([]byte("damage"), offset)); extraBytes == 0 {
+			must(0, file.Truncate(256<<20))
+		}
+		must(0, errors.Join(log.Close(), file.Close()))
+		var before, after runtime.MemStats
+		var records []string
+		runtime.ReadMemStats(&before)
+		must(SalvageLog(fileSystem, "log", func(_ int64, record []byte) error {
+			records = append(records, string(record))
+			return nil
+		})).Close()
+		runtime.ReadMemStats(&after)
+		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes || !slices.Equal(records, []string{"intact"}) {
+			t.Errorf("SalvageLog allocates %d bytes and gives the records %q, expected at most %d and the intact one", allocatedBytes, records, maxAllocatedBytes)
+		}
+	}
 }

@@ -8,6 +8,6 @@ const (
 
 var (
 	AppendDurably     = appendDurably
-	ListIntactRecords = listIntactRecords
+	ScanIntactRecords = scanIntactRecords
 	MakeFrameHeader   = makeFrameHeader
 )

@@ -68,7 +68,11 @@ func HasFile(fileSystem FS, name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// ReadFile returns the contents of a file, which the caller must verify. An unreadable block is returned as zeros.
+// maxFileBytes is far above the size of any file that a node reads whole.
+const maxFileBytes = 32 << 20
+
+// ReadFile returns the contents of a file, which the caller must verify. An unreadable block is returned as zeros. A file of
+// over maxFileBytes is damaged, and is returned as an empty one.
 func ReadFile(fileSystem FS, name string) ([]byte, error) {
 	data, _, err := readAvailableBlocks(fileSystem, name)
 	return data, err
@@ -93,6 +97,9 @@ func readAvailableBlocks(fileSystem FS, name string) (data []byte, isComplete bo
 	size, err := file.Size()
 	if err != nil {
 		return nil, false, err
+	}
+	if size > maxFileBytes {
+		return nil, true, nil
 	}
 	data, blocks := make([]byte, size), &zeroingFile{File: file}
 	if _, err := io.ReadFull(io.NewSectionReader(blocks, 0, size), data); err != nil {

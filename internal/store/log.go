@@ -37,8 +37,8 @@ const (
 	markerBodySize  = saltSize + 8
 	scanBufferSize  = 64 << 10
 
-	// MaxRecordSize is the largest record that a Log accepts.
-	MaxRecordSize = 1 << 30
+	// MaxRecordSize is the largest record that a Log accepts, and so the most that a damaged length allocates.
+	MaxRecordSize = 32 << 20
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

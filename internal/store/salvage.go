@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"io"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -61,18 +64,18 @@ func IsRetainedFile(name string) bool { return strings.Contains(name, retainedIn
 // rewriteLog replaces the file name by one with its intact records, and retains it if it has an unreadable block.
 func rewriteLog(fileSystem FS, name string) error {
 	temporaryName := name + ".tmp"
-	data, isComplete, err := readAvailableBlocks(fileSystem, name)
-	if err := errors.Join(err, fileSystem.RemoveAll(temporaryName)); err != nil {
+	if err := fileSystem.RemoveAll(temporaryName); err != nil {
 		return err
 	}
 	log, err := OpenLog(fileSystem, temporaryName, nil)
 	if err != nil {
 		return err
 	}
-	for _, record := range listIntactRecords(data) {
-		log.Append(record) // Sync returns the error.
-	}
-	if err := errors.Join(log.Sync(), log.Close()); err != nil {
+	isComplete, err := scanIntactRecords(fileSystem, name, func(record []byte) error {
+		_, err := log.Append(record)
+		return err
+	})
+	if err := errors.Join(err, log.Sync(), log.Close()); err != nil {
 		return err
 	}
 	if !isComplete {
@@ -86,21 +89,18 @@ func rewriteLog(fileSystem FS, name string) error {
 // restoreRecords appends and replays the records of a retained file that isStored lacks. It deletes the file once all of
 // it has been read.
 func (l *Log) restoreRecords(retainedName string, isStored map[string]bool, replay func(offset int64, record []byte) error) error {
-	data, isComplete, err := readAvailableBlocks(l.fileSystem, retainedName)
-	if err != nil {
-		return err
-	}
-	for _, record := range listIntactRecords(data) {
+	isComplete, err := scanIntactRecords(l.fileSystem, retainedName, func(record []byte) error {
 		if isStored[string(record)] {
-			continue
+			return nil
 		}
 		offset, err := l.Append(record)
-		if err == nil {
-			err = replay(offset, record)
-		}
 		if err != nil {
 			return err
 		}
+		return replay(offset, record)
+	})
+	if err != nil {
+		return err
 	}
 	if err := l.Sync(); err != nil || !isComplete {
 		return err
@@ -108,23 +108,54 @@ func (l *Log) restoreRecords(retainedName string, isStored map[string]bool, repl
 	return l.fileSystem.RemoveAll(retainedName)
 }
 
-// listIntactRecords reads a log file's contents. After an invalid frame it resumes at the next marker.
-func listIntactRecords(data []byte) (records [][]byte) {
-	if len(data) < logHeaderSize {
-		return nil
+// scanIntactRecords passes the records of a log file to visit. After an invalid frame it resumes at the next marker. It reports
+// whether every block was readable, and holds one record in memory.
+func scanIntactRecords(fileSystem FS, name string, visit func(record []byte) error) (isComplete bool, _ error) {
+	opened, err := fileSystem.OpenFile(name, os.O_RDONLY)
+	if err != nil {
+		return false, err
 	}
-	salt, frames := data[8:][:saltSize], data[logHeaderSize:]
-	for len(frames) > frameHeaderSize {
-		body, isMarker, err := readFrame(bytes.NewReader(frames), int64(len(frames)))
-		length := frameHeaderSize + len(body)
+	defer opened.Close()
+	size, err := opened.Size()
+	if err != nil || size < logHeaderSize {
+		return err == nil, err
+	}
+	file, header := &zeroingFile{File: opened}, make([]byte, logHeaderSize)
+	if count, err := file.ReadAt(header, 0); count < len(header) {
+		return false, err
+	}
+	for offset := int64(logHeaderSize); offset < size; {
+		body, isMarker, err := readFrame(io.NewSectionReader(file, offset, size-offset), size-offset)
+		if errors.Is(err, ErrCorrupt) {
+			offset, err = findMarker(file, header[8:][:saltSize], offset+1, size)
+		} else if offset += frameHeaderSize + int64(len(body)); err == nil && !isMarker {
+			err = visit(body)
+		}
 		if err != nil {
-			if length = 1 + bytes.Index(frames[frameHeaderSize+1:], salt); length == 0 {
+			return false, err
+		}
+	}
+	return file.readError == nil, nil
+}
+
+// findMarker returns the first offset from start on that has the length field and the salt of a marker, or size.
+func findMarker(file io.ReaderAt, salt []byte, start, size int64) (int64, error) {
+	const prefixSize = frameHeaderSize + saltSize
+	lengthField, buffer := binary.LittleEndian.AppendUint32(nil, markerLength), make([]byte, scanBufferSize+prefixSize)
+	for ; start < size; start += scanBufferSize {
+		window := buffer[:min(int64(len(buffer)), size-start)]
+		if count, err := file.ReadAt(window, start); count < len(window) {
+			return 0, err
+		}
+		for index := 0; ; index++ {
+			distance := bytes.Index(window[index:], lengthField)
+			if index += distance; distance < 0 || index+prefixSize > len(window) {
 				break
 			}
-		} else if !isMarker {
-			records = append(records, body)
+			if bytes.HasPrefix(window[index+frameHeaderSize:], salt) {
+				return start + int64(index), nil
+			}
 		}
-		frames = frames[length:]
 	}
-	return records
+	return size, nil
 }

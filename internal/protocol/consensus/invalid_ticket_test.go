@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -30,13 +29,10 @@ func TestPeerEventWithUndecodableProofIsInvalid(t *testing.T) {
 	}
 }
 
-// See journal/bugs/bug-own-files-trusted.md.
 func TestRestoreRejectsUndecodableProof(t *testing.T) {
-	knownbug.ExpectFailure(t, "panic: output of unverified VRF proof", func(t *testing.T) {
-		c := newCluster(t, 5, 4, nil)
-		record := append([]byte{recordEvent}, c.signTicketEvent(setUndecodableProof)...)
-		if err := New(c.nodes[0].options).Restore([][]byte{record}); err == nil {
-			t.Error("Restore accepts an event with an undecodable proof, expected an error")
-		}
-	})
+	c := newCluster(t, 5, 4, nil)
+	record := append([]byte{recordEvent}, c.signTicketEvent(setUndecodableProof)...)
+	if err := New(c.nodes[0].options).Restore([][]byte{record}); err == nil {
+		t.Error("Restore accepts an event with an undecodable proof, expected an error")
+	}
 }

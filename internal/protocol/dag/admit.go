@@ -36,6 +36,9 @@ func (g *Graph) AddTrusted(envelope []byte) (*Event, error) {
 	if event := g.Find(c.ID); event != nil {
 		return event, nil
 	}
+	if c.Ticket != nil && !c.Ticket.Proof.IsWellFormed() {
+		return nil, fmt.Errorf("event %d of creator %d has a ticket whose proof does not decode", c.Sequence, c.Creator)
+	}
 	event, _, err := g.admit(c, nil)
 	if event == nil && err == nil {
 		err = fmt.Errorf("event %d of creator %d has an unknown parent", c.Sequence, c.Creator)
