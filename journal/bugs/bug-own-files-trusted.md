@@ -12,4 +12,4 @@ Status: fixed
   limit in the reader was chosen over one per caller, so that a new file cannot lack it. A log is salvaged record by record, and a record has at most 32 MiB. The lead is
   at least the margin.
 - **Test:** `TestRestoreRejectsUndecodableProof`, `TestOversizedFileIsNotReadWhole`, `TestSalvageOfAnOversizedLogKeepsItsRecordsInLittleMemory`, `TestStoredLeadIsRaisedToTheMargin`.
-- **Cost:** Over 32 MiB of pending proposals, which takes hundreds of full nodes at their limit, come from the peers after a restart.
+- **Cost:** Over 32 MiB of pending proposals, which takes over a hundred full nodes at their limit, come from the peers after a restart.
