@@ -33,7 +33,7 @@ def test_documents_of_earlier_versions_verify(release: str, name: str, expected:
     genesis = parse_genesis(read_stored_file("genesis.toml", release))
     [document] = parse_documents(read_stored_file(f"expected/{name}.json", release))
     assert expected in verify_document(genesis, document)
-    period_state = {"exponent": 0, "cooldown": 0}
+    period_state = {"exponent": int("next_period_state" in document), "cooldown": 0}  # Version 5 has one of exponent 0.
     other_version = document["format_version"] + 1
     for addition in ({"next_seed": 64 * "1"}, {"next_period_state": period_state}, {"format_version": other_version}):
         with pytest.raises(InvalidDocumentError):
