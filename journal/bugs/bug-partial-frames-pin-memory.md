@@ -19,6 +19,7 @@ The same mistake had three more places. A peer could leave 64 responses of up to
 One shared pool alone would let faulty labs stop all calls. Closing the connections that hold the most would hit honest downloaders, which legitimately hold more than a faulty lab's share.
 
 **Result.** 199 labs that hold partial frames on two connections, and unread responses on two, take 0.98 GB of live heap, including the shared slots.
+A real node with a small model peaked at 1.65 GB resident in one run, in which they requested a recipe of 1 MB 64 times each. Its rounds went on.
 
 **Cost.** While the shared slots are taken, a peer's calls on one channel are answered one after another.
 
