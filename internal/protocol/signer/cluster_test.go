@@ -87,8 +87,8 @@ type process struct {
 }
 
 // newCluster returns a network in round certifiedRound+1.
-func newCluster(t *testing.T, fullNodeCount int, certifiedRound uint64) *cluster {
-	c := &cluster{Network: testnetwork.New(fullNodeCount, fullNodeCount), t: t, random: rand.New(rand.NewPCG(1, 2)), dag: new(fakeDAG)}
+func newCluster(t *testing.T, fullNodeCount int, certifiedRound uint64, edits ...func(*genesis.File)) *cluster {
+	c := &cluster{Network: testnetwork.New(fullNodeCount, fullNodeCount, edits...), t: t, random: rand.New(rand.NewPCG(1, 2)), dag: new(fakeDAG)}
 	c.head = catchup.Head{Config: c.Config, CertifiedRound: certifiedRound}
 	for index := range c.Keys {
 		c.peers = append(c.peers, c.newPeer(index))
@@ -123,7 +123,7 @@ func (c *cluster) newCrashRecord() *Record {
 func (c *cluster) decideRound() certificate.Decision {
 	greatest := certificate.Registration{Session: c.head.Sessions.Get(0)}
 	for _, peer := range c.peers {
-		if dag := peer.rounds.open.DAG; dag != nil && !c.isClosed {
+		if dag := peer.rounds.open.DAG; dag != nil && !c.isClosed && c.Config.Settings.Has(genesis.RuleSessions) {
 			greatest = slices.MaxFunc(append([]certificate.Registration{greatest}, dag.ListRegistrations(0)...), certificate.Registration.Compare)
 		}
 	}

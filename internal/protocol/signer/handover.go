@@ -27,6 +27,8 @@ type handover struct {
 	// They have then signed nothing after round uncertainThrough.
 	hasPredecessorEnded bool
 	uncertainThrough    uint64
+	// abstainsThrough is the last round without sessions in which the directory lacks session 0, or 0 until the next registration.
+	abstainsThrough uint64
 }
 
 func (s *Signer) startHandover() {
@@ -49,6 +51,20 @@ func (s *Signer) finishHandover() {
 	if s.rounds.session == s.handover.session && (!slices.Equal(s.record.Sessions, sessions) || s.record.LockID != s.options.LockID) {
 		s.record.Sessions, s.record.LockID, s.record.Cause, s.isRecordChanged = sessions, s.options.LockID, "", true
 		s.handover.stopped, s.record.SuspectSessions = sessions, nil
+	}
+}
+
+// adoptInitialSession ends an abstention under a protocol version whose decisions name no session. It precedes each registration.
+// A process of an earlier release can have signed in this round and the next. Any later signer first registers with a quorum.
+func (s *Signer) adoptInitialSession(round uint64) {
+	switch h := &s.handover; {
+	case s.head.Config.Settings.Has(genesis.RuleSessions) || s.hasSession(round, 0):
+	case h.abstainsThrough == 0:
+		h.abstainsThrough = round + 1
+	case round > h.abstainsThrough:
+		// The earlier sessions go, because one may be that of a process from whose directory this one was copied.
+		s.record.Sessions, s.record.Cause = []certificate.Session{0, h.session}, ""
+		h.stopped, h.abstainsThrough = s.record.Sessions, 0
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
@@ -74,7 +75,7 @@ func (v *interleaving) advanceNetwork() {
 	}
 	decision := v.decideRound()
 	decision.Sessions[0] = v.head.Sessions.Get(0)
-	if index := v.random.IntN(len(v.registrations) + 1); index < len(v.registrations) {
+	if index := v.random.IntN(len(v.registrations) + 1); index < len(v.registrations) && v.Config.Settings.Has(genesis.RuleSessions) {
 		decision.Sessions[0] = v.registrations[index].Session
 	}
 	v.decisions = append(v.decisions, decision)
@@ -178,7 +179,7 @@ func (v *interleaving) runStep() error {
 var interleavingSeedCount = flag.Uint64("interleaving-seeds", 1000, "number of seeds of each test of interleavings")
 
 // runInterleavings returns the numbers of rounds, headers, models and inherited models over all seeds.
-func runInterleavings(t *testing.T, copiesRunningNodes bool) (roundCount, headerCount, modelCount, inheritedCount int) {
+func runInterleavings(t *testing.T, copiesRunningNodes bool, edits ...func(*genesis.File)) (roundCount, headerCount, modelCount, inheritedCount int) {
 	seedCount := *interleavingSeedCount
 	if testing.Short() {
 		seedCount = 200
@@ -186,7 +187,7 @@ func runInterleavings(t *testing.T, copiesRunningNodes bool) (roundCount, header
 	for seed := range seedCount {
 		// A full node with two processes counts against f.
 		v := &interleaving{
-			cluster: newCluster(t, 4+3*int(seed%2), 0), copiesRunningNodes: copiesRunningNodes, signed: map[uint64]bool{}, signedModels: map[uint64]bool{},
+			cluster: newCluster(t, 4+3*int(seed%2), 0, edits...), copiesRunningNodes: copiesRunningNodes, signed: map[uint64]bool{}, signedModels: map[uint64]bool{},
 		}
 		v.random = rand.New(rand.NewPCG(seed, 0))
 		v.addDirectory(&directory{record: v.newFirstRecord()})
@@ -213,5 +214,14 @@ func TestNoInterleavingOfProcessesSignsTwoModels(t *testing.T) {
 	t.Parallel()
 	if roundCount, _, modelCount, inheritedCount := runInterleavings(t, false); 10*inheritedCount < roundCount || modelCount == inheritedCount {
 		t.Errorf("expected an inherited model in at least a tenth of the rounds, and other models too")
+	}
+}
+
+func TestNoInterleavingOfProcessesSignsTwiceWithoutSessions(t *testing.T) {
+	t.Parallel()
+	for _, copiesRunningNodes := range []bool{false, true} {
+		if roundCount, _, modelCount, _ := runInterleavings(t, copiesRunningNodes, useVersionWithoutSessions); 10*modelCount < roundCount {
+			t.Errorf("expected a model in at least a tenth of the rounds")
+		}
 	}
 }

@@ -91,7 +91,7 @@ func (s *Signer) GetRefusal() Refusal {
 		if decision := s.head.Decision; decision != nil && decision.Sessions.Get(s.role.Self) != s.handover.session {
 			round++
 		}
-		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", round, s.getCause())}
+		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", max(round, s.handover.abstainsThrough), s.getCause())}
 	case s.isWALDeleted(round):
 		reason := fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)
 		return Refusal{RefusedForRound, reason}

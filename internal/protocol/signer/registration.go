@@ -75,6 +75,7 @@ func (s *Signer) signRegistration(round uint64) {
 		}
 	}
 	s.addSession(h.session)
+	s.adoptInitialSession(round)
 	record.Participant, record.StoppedSessions, record.Generation, s.isRecordChanged = new(s.role.Self), nil, record.Generation+1, true
 	r.Registration = certificate.Registration{Participant: s.role.Self, Round: round, Generation: record.Generation, Session: h.session}
 	r.Registration = r.Sign(record.NetworkID, s.options.Key)

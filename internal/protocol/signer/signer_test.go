@@ -518,3 +518,24 @@ func TestOverrideDoesNotReturnWithANewSession(t *testing.T) {
 		t.Error("the override covers a round after the decision that first named the process")
 	}
 }
+
+func useVersionWithoutSessions(file *genesis.File) {
+	file.Settings.ProtocolVersion = int(genesis.RuleSessions) - 1
+}
+
+// A network runs such rounds between the upgrade of its binaries and the vote for their protocol version.
+func TestAbstentionEndsAfterTwoRoundsIfNoDecisionNamesASession(t *testing.T) {
+	c := newCluster(t, 4, 4, useVersionWithoutSessions)
+	c.startProcess(c.newFirstRecord())
+	p := c.startProcess(nil)
+	if reason := p.GetRefusal().Reason; !strings.Contains(reason, "abstaining through round 6") {
+		t.Errorf("the reason is %q, expected an abstention through round 6", reason)
+	}
+	p.requirePermissions(PermitNothing, PermitNothing, PermitHeader, PermitHeader)
+	rival := c.startProcess(nil)
+	for range 4 {
+		if c.advanceRound(p, rival); rival.GetPermission() != PermitNothing {
+			t.Fatalf("a second process has permission %d in round %d", rival.GetPermission(), rival.rounds.open.Number)
+		}
+	}
+}
