@@ -34,6 +34,9 @@ const (
 	droppedEventFactor = 8
 )
 
+// HelloLimit bounds how often a node may open its Round again on the same links. The hellos then cost half of the redundant budget.
+var HelloLimit = resource.Limit{Rate: 0.5 * RedundantBytesPerSecond / helloCost, Burst: 0.5 * RedundantBurstBytes / helloCost}
+
 // account holds the budgets of one other full node.
 type account struct {
 	sent, resent, requested, redundant resource.Bucket

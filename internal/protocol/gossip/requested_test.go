@@ -140,3 +140,22 @@ func TestProvokedRequestsLeaveAFloodBounded(t *testing.T) {
 		t.Errorf("the cost is %d after %d requests, expected that of a flood", cost, node.statistics.RepairRequests)
 	}
 }
+
+func TestHellosWithinTheirLimitAreNotCharged(t *testing.T) {
+	l := newLinkedPair(t)
+	for creator := 2; creator < len(l.nodes); creator++ {
+		l.addEvents(creator, 3)
+	}
+	var hellos resource.Bucket
+	for l.now < 3*time.Minute {
+		if l.runFor(500*time.Millisecond, false); hellos.Take(l.now, HelloLimit, 1) {
+			l.sender = l.newNode(1)
+			l.sender.GetConsensus().SetDeadline(time.Hour)
+			l.sender.GetConsensus().DisableSigning()
+			l.sender.AddPeer(l.now, 0)
+		}
+	}
+	if l.cost > 0 {
+		t.Errorf("the cost is %d, expected 0", l.cost)
+	}
+}

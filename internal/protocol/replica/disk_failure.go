@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
 
 // HandleDiskFailure stops all signing. After a failed write or fsync the contents of the file are unknown, so the next
@@ -28,6 +30,10 @@ func (r *Replica) retryDisk() {
 	if r.diskFailure == nil || r.round != nil || r.draining != nil {
 		return
 	}
+	// The neighbours would take more frequent hellos for a flood.
+	if r.roster.IsFull && r.reopenings.GetDelay(r.now, gossip.HelloLimit, 1) > 0 {
+		return
+	}
 	if err := r.storage.Reopen(); err != nil {
 		r.HandleDiskFailure(err)
 		r.diskFailure = err // The first cause may be gone.
@@ -37,5 +43,6 @@ func (r *Replica) retryDisk() {
 		return
 	}
 	r.diskFailure = nil
+	r.reopenings.Take(r.now, gossip.HelloLimit, 1)
 	r.logger.Info("the disk accepts writes again")
 }

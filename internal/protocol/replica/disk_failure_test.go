@@ -4,8 +4,10 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -63,5 +65,22 @@ func TestRegistrationIsAcknowledgedOnlyByTheRoundThatHasStoredIt(t *testing.T) {
 		if err := syncRegistrations(f.now); (err != nil) != (writeError != nil) {
 			t.Errorf("the sync returns %v after the write error %v", err, writeError)
 		}
+	}
+}
+
+// Each opening sends the neighbours a hello, for which they charge the node.
+func TestDiskThatFailsAfterEachProbeReopensTheRoundWithinTheLimitOfHellos(t *testing.T) {
+	const duration = 2 * time.Minute
+	f, openCount := newFixture(t), 0
+	for f.now < duration {
+		if f.round != nil {
+			openCount++
+			f.HandleDiskFailure(syscall.EIO)
+			f.run()
+		}
+		f.runNextMaintenance()
+	}
+	if limit := 1 + gossip.HelloLimit.Burst + gossip.HelloLimit.Rate*duration.Seconds(); float64(openCount) > limit || float64(openCount) < limit-2 {
+		t.Errorf("the round has opened %d times, expected just under %.0f", openCount, limit)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/relay"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -119,6 +120,8 @@ type Replica struct {
 	forkers         forkers
 	blobAdmission   BlobAdmission
 	diskFailure     error
+	// reopenings limits the ends of a disk failure.
+	reopenings resource.Bucket
 	// layoutError is why the archive could not supply the holders of the next round. The next maintenance tries again.
 	layoutError error
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
