@@ -220,8 +220,12 @@ func TestNoInterleavingOfProcessesSignsTwoModels(t *testing.T) {
 func TestNoInterleavingOfProcessesSignsTwiceWithoutSessions(t *testing.T) {
 	t.Parallel()
 	for _, copiesRunningNodes := range []bool{false, true} {
-		if roundCount, _, modelCount, _ := runInterleavings(t, copiesRunningNodes, useVersionWithoutSessions); 10*modelCount < roundCount {
-			t.Errorf("expected a model in at least a tenth of the rounds")
-		}
+		t.Run(fmt.Sprint("copiesRunningNodes=", copiesRunningNodes), func(t *testing.T) {
+			t.Parallel()
+			// Rivals never exit in such rounds, so they leave few with a signature.
+			if roundCount, headerCount, _, _ := runInterleavings(t, copiesRunningNodes, useVersionWithoutSessions); 20*headerCount < roundCount {
+				t.Errorf("expected a header in at least a twentieth of the rounds")
+			}
+		})
 	}
 }
