@@ -128,7 +128,7 @@ func (s *Store) getBudgetCost(id fileID) float64 {
 	if id.kind == Aggregate {
 		size = GetAggregateSize(config, id.round)
 	}
-	return convertToBudgetUnits(size, model.GetCheckpointSize(config, config.FirstRound))
+	return convertToBudgetUnits(size, getBudgetUnit(config, config.FirstRound))
 }
 
 // listMissingPins returns the files that the required pins and the incomplete ones lack. Peers keep an approval when its signer loses its disk.

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-// A peer's budget is measured in checkpoints. The aggregates of a cycle have at most about a sixteenth of that size.
+// A peer's budget is measured in checkpoints, or in the larger unit of getBudgetUnit.
 const (
 	budgetCapacity = 4
 	budgetPerCycle = 0.25
@@ -22,6 +23,8 @@ const (
 	reserveDelay      = 30 * time.Second
 	// minBudgetUnit stands for a smaller checkpoint, whose responses consist mostly of overhead.
 	minBudgetUnit = 16 << 20
+	// cyclesPerUnit times the aggregates of a cycle fit into one unit, so that a round adds four aggregates to a budget.
+	cyclesPerUnit = 16
 
 	// A peer gets one chunk at most maxRepeats times per repeatWindow, of the first maxTrackedChunks that it requests in it.
 	maxRepeats       = 3
@@ -53,6 +56,9 @@ type budgets struct {
 	// awaitingSince is the time of the first request of a full node after the deadline of awaitingRound.
 	awaitingRound uint64
 	awaitingSince time.Time
+	// unitBytes is getBudgetUnit of unitRound.
+	unitRound uint64
+	unitBytes int64
 }
 
 type budget struct {
@@ -96,11 +102,11 @@ func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Parti
 }
 
 // charge counts an admitted response of byteCount bytes.
-func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int, checkpointBytes int64) {
+func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int, unitBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	own := b.peers[peer]
-	if cost := convertToBudgetUnits(int64(byteCount), checkpointBytes); own.usesReserve {
+	if cost := convertToBudgetUnits(int64(byteCount), unitBytes); own.usesReserve {
 		b.reserve.Charge(own.createdAt.Add(own.age).Sub(b.createdAt), reserveLimit, cost)
 	} else {
 		own.checkpoints.Charge(own.age, budgetLimit, cost)
@@ -114,6 +120,23 @@ func getBudgetPerRound(fragmentCount int) float64 {
 	return budgetPerCycle / float64(max(fragmentCount, 1))
 }
 
-func convertToBudgetUnits(byteCount, checkpointBytes int64) float64 {
-	return float64(byteCount) / float64(max(checkpointBytes, minBudgetUnit))
+// getBudgetUnit returns the bytes of one unit in round. Every aggregate has scores and signatures for each member, so those of
+// a large roster with small fragments can exceed a checkpoint.
+func getBudgetUnit(config *genesis.Config, round uint64) int64 {
+	cycleBytes := int64(config.Settings.GetFragmentCount()) * GetAggregateSize(config, round)
+	return max(model.GetCheckpointSize(config, round), cyclesPerUnit*cycleBytes, minBudgetUnit)
+}
+
+// getCachedUnit is getBudgetUnit, whose time grows with the roster. round must be positive.
+func (b *budgets) getCachedUnit(config *genesis.Config, round uint64) int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.unitRound != round {
+		b.unitRound, b.unitBytes = round, getBudgetUnit(config, round)
+	}
+	return b.unitBytes
+}
+
+func convertToBudgetUnits(byteCount, unitBytes int64) float64 {
+	return float64(byteCount) / float64(unitBytes)
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestBlobBudgets(t *testing.T) {
@@ -69,5 +71,21 @@ func TestFullNodesShareOneReserveWhileARoundIsStalled(t *testing.T) {
 	}
 	if count := countServed(2, reserveDelay+reserveRefillTime, true); count < checkpointChunks || count > checkpointChunks*11/10 {
 		t.Errorf("the refilled reserve served %d chunks, expected about %d", count, checkpointChunks)
+	}
+}
+
+// See journal/bugs/bug-blob-budget-starves-light-nodes.md.
+func TestBudgetCoversEveryAggregateOfALargeRoster(t *testing.T) {
+	config := testnetwork.New(3000, 4, func(file *genesis.File) {
+		file.Settings.FragmentCount = 16
+		file.Model = testmodel.BuildWithSettings(file.Settings, []genesis.Tensor{{Name: "weight", Shape: []int{2000, 1000}}}, make([]float32, 2_000_000), nil)
+	}).Config
+	b, now := budgets{fragmentCount: 16}, time.Now()
+	for round := uint64(1); round <= 200; round++ {
+		chunk := chunkID{index: int(round)}
+		if !b.admit(now, round-1, 9, chunk, false) {
+			t.Fatalf("the aggregate of round %d is refused", round)
+		}
+		b.charge(9, chunk, int(GetAggregateSize(config, round)), getBudgetUnit(config, round))
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/merkle"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
@@ -63,7 +62,7 @@ func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request 
 	response, err := s.readResponse(id, chunkIndex)
 	if err == nil {
 		s.leases.renewLease(s.genesis, id.Round, head.CertifiedRound)
-		s.budgets.charge(peer, chunk, len(response), model.GetCheckpointSize(head.Config, head.CertifiedRound))
+		s.budgets.charge(peer, chunk, len(response), s.budgets.getCachedUnit(head.Config, head.CertifiedRound+1))
 	}
 	return response, err
 }
