@@ -88,7 +88,7 @@ type wait struct {
 	hasProgressed bool
 	// idleFor is the time since the last progress, without that of SupplyQueued.
 	idleFor time.Duration
-	// heldFor is the time of SupplyLacking after the deadline, while the node had most of the weight. undecidedFor is that
+	// heldFor is the time of SupplyLacking after the deadline and outside a stall, while the node had most of the weight. undecidedFor is that
 	// of SupplyComplete and SupplyDisputed since another update was last resolved.
 	heldFor, undecidedFor time.Duration
 }
@@ -174,7 +174,10 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 		if isPastDeadline && (!r.IsSaturated || w.isInBackoff) && 2*incompleteWeight <= totalWeight {
 			switch w.supply {
 			case SupplyLacking:
-				w.heldFor += interval
+				// A stalled update holds no round, unless this node is cut off.
+				if w.state != Stalled {
+					w.heldFor += interval
+				}
 			case SupplyComplete, SupplyDisputed:
 				w.undecidedFor += interval
 			}

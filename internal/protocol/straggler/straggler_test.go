@@ -248,3 +248,15 @@ func TestRefusalsFromAHealedPartitionRestartTheTimeout(t *testing.T) {
 		t.Errorf("the states are %s, expected %s", states, expected)
 	}
 }
+
+// A node that is cut off lacks the rest of an upload for as long as its outage lasts. See journal/bugs/bug-own-outage-starts-backoff.md.
+func TestTimeWithoutProgressIsNoHold(t *testing.T) {
+	history, round := newHistoryWithHold(), NewRound(testRule)
+	for range 20 {
+		round.Advance(time.Second, true, []Supply{0: SupplyLacking, 4: SupplyNone})
+	}
+	history.AddRound(round, Outcome{2, timelyWeight, func(genesis.Participant) bool { return true }, countQuorum, isNever, false})
+	if labs := history.ListLabsInBackoff(3); len(labs) > 0 {
+		t.Errorf("labs %v are in a backoff, expected none", labs)
+	}
+}
