@@ -42,8 +42,10 @@ link = [{upload_mbit = %[1]g, download_mbit = %[1]g, round_trip = "100ms"}, {nod
 			for _, round := range report.Rounds {
 				acceptedCounts = append(acceptedCounts, round.TimelyHonestAcceptedCount)
 			}
-			if t.Log(acceptedCounts); len(acceptedCounts) != 7 || slices.Min(acceptedCounts[2:]) < 30 {
-				t.Errorf("the rounds accept %v updates, expected all 30 in each of rounds 3 to 7", acceptedCounts)
+			// Round 1 has no earlier aggregate on its links, and may fit.
+			firstLoss := slices.IndexFunc(acceptedCounts, func(count int) bool { return count < 30 })
+			if t.Log(acceptedCounts); len(acceptedCounts) != 7 || firstLoss < 0 || firstLoss > 1 || slices.Min(acceptedCounts[firstLoss+2:]) < 30 {
+				t.Errorf("the rounds accept %v updates, expected a first loss in round 1 or 2, and all 30 from two rounds after it", acceptedCounts)
 			}
 			requireSafety(t, report)
 		})
