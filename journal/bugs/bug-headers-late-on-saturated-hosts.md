@@ -81,3 +81,6 @@ Twelve simulated rounds of a period of 1 minute, one seed, in which only one lab
 
 The last two full nodes have timely headers now, and [reveal their keys late](bug-slow-host-reveals-its-key-late.md). Among 7 real nodes with a period of 30 s, a full node with fsyncs of 1 s was `missing` in round 1 before the fix, and not after it, in one run each.
 `TestAdvisedLabWhoseHostAloneIsSlowLosesNoUpdate` failed before.
+
+**One fsync less.** A full node synced its header, and then the event that carries it, in the same WAL. They now share one fsync, which precedes all gossip output and the 202 also if no event is due.
+So the header leaves two fsyncs after the update has arrived, instead of three. The tests are `TestHeaderAndItsEventShareOneFsync` and `TestHeaderWhoseFsyncFailsReachesNoPeer`.

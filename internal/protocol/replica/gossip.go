@@ -59,13 +59,13 @@ func (r *Replica) advanceGossip(round *round) {
 	}
 }
 
-func persistRecords(wal WAL, ready *gossip.Ready) error {
+func persistRecords(wal *countingWAL, ready *gossip.Ready) error {
 	if len(ready.Records) > 0 {
 		if err := wal.AppendRecords(ready.Records); err != nil {
 			return err
 		}
 	}
-	if ready.MustSync {
+	if ready.MustSync || wal.hasUnsyncedHeader {
 		return wal.Sync()
 	}
 	return nil

@@ -76,8 +76,8 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	if !isSigned {
 		return certificate.Header{}, fmt.Errorf("%w: round %d", ErrAlreadyPublished, number)
 	}
-	if err := errors.Join(r.round.wal.AppendOwnHeader(header, key.Reveal), r.round.wal.Sync()); !r.checkWrite("write the WAL", number, err) {
-		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
+	if !r.storeOwnHeader(header, key) {
+		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, r.diskFailure)
 	}
 	r.round.ownReveal = &key.Reveal
 	r.logger.Info("update published", "round", number, "payload_hash", key.PayloadHash.Short())
@@ -85,6 +85,22 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	r.releaseHeader(header)
 	r.ReleasePayload(now, number, key)
 	return header, nil
+}
+
+// storeOwnHeader reports whether header is durable. On a full node it shares the fsync of the event that carries it.
+func (r *Replica) storeOwnHeader(header certificate.Header, key dispersal.Key) bool {
+	round := r.round
+	if !r.checkWrite("write the WAL", round.Round, round.wal.AppendOwnHeader(header, key.Reveal)) {
+		return false
+	}
+	if round.consensus != nil {
+		r.logIgnoredInput("own header", round.consensus.AddHeader(r.now, header))
+		r.advanceGossip(round)
+	}
+	if round.wal.hasUnsyncedHeader && r.diskFailure == nil {
+		r.checkWrite("write the WAL", round.Round, round.wal.Sync())
+	}
+	return !round.wal.hasUnsyncedHeader
 }
 
 // ReleasePayload distributes a durable own payload, if the payloads of round number are open.

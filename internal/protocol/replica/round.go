@@ -44,7 +44,7 @@ type round struct {
 	certificate.RoundContext
 	baseModelHash signing.Hash
 	layout        *availability.Layout
-	wal           WAL
+	wal           *countingWAL
 	// ownReveal is WALContents.OwnReveal. It opens the holders' copy of the own payload, even if the node has lost its own.
 	ownReveal *update.Reveal
 

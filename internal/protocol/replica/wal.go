@@ -10,6 +10,8 @@ type countingWAL struct {
 	WAL
 	recordCount, syncedCount int
 	hasOwnHeader             bool
+	// hasUnsyncedHeader says that no Sync has succeeded since AppendOwnHeader.
+	hasUnsyncedHeader bool
 }
 
 func newCountingWAL(wal WAL, contents WALContents) *countingWAL {
@@ -24,7 +26,7 @@ func (w *countingWAL) AppendRecords(records [][]byte) error {
 }
 
 func (w *countingWAL) AppendOwnHeader(header certificate.Header, reveal update.Reveal) error {
-	w.hasOwnHeader = true
+	w.hasOwnHeader, w.hasUnsyncedHeader = true, true
 	return w.WAL.AppendOwnHeader(header, reveal)
 }
 
@@ -37,6 +39,7 @@ func (w *countingWAL) Sync() error {
 }
 
 func (w *countingWAL) markSynced() {
+	w.hasUnsyncedHeader = false
 	if w.syncedCount = w.recordCount; w.hasOwnHeader {
 		w.syncedCount++
 	}
