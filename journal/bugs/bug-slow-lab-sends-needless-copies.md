@@ -6,14 +6,12 @@ Status: fixed
 
 **Symptom.** A lab with 1 Mbit/s and two silent receivers among seven sent 1.70 copies of its update, and up to 2.05 with other seeds.
 
-**Causes and fixes.** Each row adds one fix, and has round 1 of the test's seed, and the largest value of 31 seeds with two rounds (simulated).
+**Causes.** A receiver repeats a request that waits behind the slow uplink, and the lab served it again. And a new substitute asked the lab for a whole stripe, because the holders' offers come one round trip after its new interest.
 
-| Cause | Fix | Copies |
-|---|---|---|
-| | | 1.70; 2.05 |
-| The lab offered further copies to a neighbour that f+1 nodes had reported | It offers none while it has another neighbour | 1.59; 1.78 |
-| A receiver repeats a request that waits behind the slow uplink, and the lab served it again | The copy in flight answers both | 1.52; 1.78 |
-| A new substitute asked the lab for a whole stripe, because the holders' offers come one round trip after its new interest | It leaves that round trip to the holders, if one of them supplies the update | 1.30; 1.61 |
+**Fix.** The copy in flight answers both requests. A substitute leaves that round trip to the holders, if one of them supplies the update. The test's seed now sends 1.37 copies, and the worst of 31 seeds 1.83 (simulated).
+
+**Failed attempt.** Offering no further copy to a neighbour that f+1 nodes have reported gave 1.30 and 1.61. But if the holders' uplinks are the limit, correct holders get reported too, and they then need the labs' uplinks.
+With 30 labs and 7 full nodes of 20 Mbit/s, round 1 was decided after 32 to 37 s instead of 24 to 29 s. No test noticed that.
 
 **Cost.** A substitute's request for a piece that only the lab has leaves up to 0.4 s later.
 

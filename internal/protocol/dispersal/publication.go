@@ -154,13 +154,7 @@ func (pub *publisher) advancePublication(now time.Duration) {
 		if pub.isDecided || own.state == uploadComplete {
 			acknowledged = pub.Geometry.GetAllChunks()
 		}
-		// A distrusted neighbour would pass on no copy, and can get its own pieces from the other holders.
-		skipsDistrusted := !pub.isFull() && pub.needsCorrectReporter() &&
-			slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return p.isOpen && !p.flight.isStalled && !pub.isDistrusted(p) })
 		for _, p := range pub.fullPeers {
-			if skipsDistrusted && pub.isDistrusted(p) {
-				continue
-			}
 			if pub.offerChunks(p, acknowledged&^own.reserved); pub.isIdle(now, p) {
 				pub.offerChunks(p, acknowledged)
 			}
