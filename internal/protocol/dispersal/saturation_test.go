@@ -19,7 +19,10 @@ func TestSaturatedCPUStartsNoBackoff(t *testing.T) {
 		for _, lab := range labs[1:] {
 			f.dag.resolved.Add(lattice.Slot(lab))
 		}
-		f.advance(20 * time.Second)
+		for range 20 {
+			f.deliveries.waits.AddProgress(labs[0])
+			f.advance(time.Second)
+		}
 		for number := uint64(1); number <= 2; number++ {
 			f.machine.stragglers.AddRound(f.deliveries.waits, straggler.Outcome{
 				Number: number, TimelyWeight: len(labs), IsAccepted: func(genesis.Participant) bool { return true },
