@@ -16,4 +16,6 @@ That limit is on the total time, because a timeout that progress restarts would 
 **Cost.** A dripping lab holds two rounds for the grace period instead of one. Each later round takes 3.0 s from the publish to the decision (20 labs, 40M parameters, simulated; 1.8 s without the lab).
 A lab that withholds its key costs `straggler_timeout` in every round.
 
+**Check.** In 300 simulated networks a lab in a backoff published as advised, with round trips up to 300 ms, fsyncs up to 1 s, and mostly with f holders failing after the first publish. It lost no update. Release 0.5.0 lost 14 of 95.
+
 **Test.** `TestDistantLabLosesNoUpdateInABackoff`.

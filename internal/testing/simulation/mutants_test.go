@@ -13,7 +13,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	{"no endorsement check", "voting/evaluator.go", "e.ownView.Reject(unaccepted)", "", "validity"},
 	{"every header timely", "consensus/round.go", "if !r.schedule.hasMarkedDeadline {\n\t\tr.schedule.markFetchable", "if true {\n\t\tr.schedule.markTimely", "late update"},
 	{"cut omits evidence", "consensus/emit.go", "kindWitness && r.outbox.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
-	{"replica skips the fsync", "replica/gossip.go", "if ready.MustSync {", "if false {", "WAL lacks|evidence against honest"},
+	{"replica skips the fsync", "replica/gossip.go", "if ready.MustSync || wal.hasUnsyncedHeader {", "if false {", "WAL lacks|evidence against honest"},
 	{
 		"replica sends after a failed write", "replica/gossip.go",
 		"persistRecords(round.wal, &ready)) {", "persistRecords(round.wal, &ready)) && false {",
