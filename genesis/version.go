@@ -75,6 +75,8 @@ const (
 	RulePeriodRequests Rule = 6
 	// RuleProvisionalLabs makes the admission of joining labs final only once half of their weight has an accepted update.
 	RuleProvisionalLabs Rule = 6
+	// RuleSignHashes adds a piece's sign hash and norm to its signature, and marks the untouched blocks there. It also replaces the arithmetic of the standings.
+	RuleSignHashes Rule = 6
 )
 
 // AppliesTo reports whether protocolVersion has r.

@@ -38,7 +38,7 @@ func publishScoredUpdates(t *testing.T, w *nodetest.Network, round uint64) {
 			var scores Scores
 			gradient := nodetest.BuildVector(round-1, 0, 1)
 			for index, value := range nodetest.BuildVector(round-1, 1+4, 1) {
-				gradient[index] -= value
+				gradient[index] -= 4 * value
 			}
 			w.Require(json.Unmarshal(postProbe(t, lab, round-1, slices.Repeat(gradient, 2)).Body.Bytes(), &scores))
 			metadata.Scores = scores.Scores
@@ -140,4 +140,44 @@ func requireRescaledReplayUnpaid(t *testing.T, fragmentCount uint64) {
 			t.Errorf("a retry without the scored aggregate gives %+v and %v, expected the accepted header", header, err)
 		}
 	})
+}
+
+// Lab 4's trainer is deterministic, so on the restored model it repeats the updates of the undone rounds: the first exactly, and the others nearly.
+func TestRepeatsAfterARollbackAreNoReplays(t *testing.T) {
+	for _, fragmentCount := range []uint64{1, 2} {
+		options := manualRoundOptions
+		options.FragmentCount = int(fragmentCount)
+		t.Run(fmt.Sprint(fragmentCount, " fragments"), func(t *testing.T) {
+			nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				targetRound, rollbackRound := fragmentCount, 4*fragmentCount
+				for round := uint64(1); round <= 2*rollbackRound; round++ {
+					if round == rollbackRound {
+						approveAmendment(w, formatRollback(targetRound, nodetest.Must(w.Labs[0].GetRound(targetRound)).Model.Statement.ModelHash))
+					}
+					for _, lab := range w.Labs[:4] {
+						lab.MustPublish(round)
+					}
+					sourceRound := round
+					if round > rollbackRound {
+						sourceRound -= rollbackRound - targetRound
+					}
+					tensors, values, err := safetensors.Read(w.Labs[4].BuildUpdate(sourceRound, 0), nil)
+					if round > rollbackRound+1 {
+						values[0] = 0.1
+					}
+					var body bytes.Buffer
+					w.Require(errors.Join(err, safetensors.Write(&body, tensors, values)))
+					header := nodetest.Must(w.Labs[4].Publish(w.Context, round, &body))
+					if w.WaitForRound(round); round == targetRound {
+						w.Require(w.Labs[3].PinModel(w.Context, targetRound))
+					}
+					standings := nodetest.Must(w.Labs[0].GetRound(round)).Model.Statement.Standings
+					if standings != "" || header.IsRepeat != (round == rollbackRound+1) {
+						t.Fatalf("round %d has the standings %+v, and IsRepeat is %t", round, standings.List(), header.IsRepeat)
+					}
+				}
+			})
+		})
+	}
 }

@@ -42,6 +42,9 @@ var tilePool = sync.Pool{New: func() any { return new(tile) }}
 type tile struct {
 	data   []byte
 	kernel groupKernel
+	// signHashes holds the result of hashSigns for each piece.
+	signHashes []uint32
+	masks      blockMasks
 }
 
 // Piece is one stripe of an accepted update.
@@ -83,7 +86,7 @@ func (r Rules) AggregateStripe(stripe int, pieces []Piece, standings certificate
 	if len(pieces) > MaxUpdateCount {
 		return nil, fmt.Errorf("aggregate of %d updates exceeds the limit of %d", len(pieces), MaxUpdateCount)
 	}
-	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
+	if !genesis.RuleSignHashes.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
 		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version %d", len(pieces), r.ProtocolVersion)
 	}
 	pieces = slices.DeleteFunc(slices.Clone(pieces), func(piece Piece) bool { return r.Roster[piece.Participant] == 0 })
@@ -156,6 +159,7 @@ func (j *stripeJob) aggregateBlocks(standings certificate.Standings) ([]uint64, 
 		mutex      sync.Mutex
 		firstError error
 		masses     = make([]uint64, len(j.pieces))
+		signHashes = make([]uint32, len(j.pieces))
 	)
 	parallel.ForEach((blockCount+tileBlocks-1)/tileBlocks, func(tileIndex int) {
 		tileSlots <- struct{}{}
@@ -168,11 +172,13 @@ func (j *stripeJob) aggregateBlocks(standings certificate.Standings) ([]uint64, 
 		defer mutex.Unlock()
 		firstError = cmp.Or(firstError, err)
 		for index := range masses {
+			signHashes[index] += tile.signHashes[index]
 			for _, mass := range &tile.kernel.masses[index] {
 				masses[index] += uint64(mass)
 			}
 		}
 	})
+	j.finishSignatures(signHashes)
 	return masses, firstError
 }
 
@@ -218,7 +224,8 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 	groupBytes, extensionStart := j.Layout.GroupBytes(), j.Layout.LocateExtension(j.stripe, start)
 	extensionOffset := (end - start + codec.GroupBlocks - 1) / codec.GroupBlocks * groupBytes
 	stride := extensionOffset + j.Layout.LocateExtension(j.stripe, end) - extensionStart
-	t.data = resizeSlice(t.data, stride*len(j.pieces))
+	t.data, t.signHashes = resizeSlice(t.data, stride*len(j.pieces)), resizeSlice(t.signHashes, len(j.pieces))
+	t.masks = j.listBlockMasks(t.masks, start, end)
 	for index := range j.pieces {
 		row := t.data[index*stride:][:stride]
 		err := j.readPiece(index, row[:extensionOffset], start/codec.GroupBlocks*groupBytes)
@@ -228,7 +235,8 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 		if err != nil {
 			return err
 		}
-		j.putSignature(j.pieces[index].Participant, row, start, end)
+		j.putSampledSigns(j.pieces[index].Participant, row, start, t.masks)
+		t.signHashes[index] = hashSigns(j.Layout.Width, row, start, t.masks)
 		reduceScales(row[:extensionOffset], groupBytes, j.codeReductions[index])
 	}
 	cursor, blocks := j.Layout.NewBlockCursor(), j.result[j.locateResultBlock(j.stripe, start):]

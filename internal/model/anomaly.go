@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 // An update's anomaly is the evidence, in the signatures and sketches of certified aggregates, that it is no result of training. Every lab
@@ -16,15 +17,10 @@ const (
 	HistoryCycles = 8
 	// maxSteadyRatio bounds the getChangeRatio of a lab with other data.
 	maxSteadyRatio = 0.8
-
-	// Noise of a tenth of an update's norm changes up to 4.5% of its signs. Honest adapters have changed 6%.
-	maxReplayDistance = 0.06
-	// Rescaling and requantizing change no sign, except in blocks that become zero.
-	maxIdenticalDistance = 0.005
-	// A slow lab repeats most rows of a large vocabulary, but trains the other tensors anew. Noise rarely changes half of a byte's signs.
-	maxRetrainedShare = 0.015
 	// maxAnomaly raises the harm to its maximum.
 	maxAnomaly = 4
+	// maxNormRatio bounds an update's norm, as a multiple of one that most honest labs do not exceed.
+	maxNormRatio = 32
 )
 
 // Anomalies holds what the aggregates show of one round's updates. The zero value is empty. It is immutable.
@@ -55,14 +51,19 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 		return Anomalies{}
 	}
 	a, c := Anomalies{make([]byte, codec.ScoreKindCount*len(rounds[0].roster)), map[int]profile{}}, compareSignatures(rounds)
-	if len(c.changes) == 0 {
+	labs := slices.Concat(c.changes, c.newLabs)
+	if len(labs) == 0 || c.current.bitCount < minSignatureBits {
+		return a
+	}
+	replays, sizes := c.measureReplays(labs), c.measureSizes(labs)
+	for _, lab := range labs {
+		a.putScore(lab, max(replays[lab], sizes[lab]))
+	}
+	if c.bitCount < minSignatureBits {
 		return a
 	}
 	c.compareSketches(sketches)
 	c.compareWithSources()
-	for _, lab := range c.newLabs {
-		a.putScore(lab, c.measureReplay(lab))
-	}
 	// Where the labs have no common response, being unlike the others is no evidence.
 	maxUnlikeness := max(3*(c.typical.response/c.getChanceResponse(&c.typical)-0.35), -0.6)
 	getPrevious := sync.OnceValue(func() comparison { return compareSignatures(c.history) })
@@ -76,7 +77,7 @@ func ComputeAnomalies(sketches Sketches, rounds []Signatures) Anomalies {
 			}
 		}
 		unlikeness := min(max(c.measureInversion(lab), c.measureHiddenOpposition(lab), noise), maxUnlikeness)
-		a.putScore(lab, max(unlikeness, c.measureReversal(lab), c.measureReplay(lab), c.measureCopy(index), c.measureReuse(lab)))
+		a.putScore(lab, max(unlikeness, c.measureReversal(lab), replays[lab], sizes[lab], c.measureCopy(index), c.measureReuse(lab)))
 		ratio, agreement := c.getChangeRatio(lab), lab.agreement/max(1-2*c.typical.peerDistance, 4*c.getNoise())
 		a.profiles[lab.participant] = profile{clamp(5*(1-ratio), 0, 1), clamp((0.5-agreement)/0.3, 0, 1) * clamp(5*(1.25-ratio), 0, 1)}
 	}
@@ -111,6 +112,10 @@ func (c *comparison) getChanceResponse(lab *change) float64 {
 // measureNoise finds an update that changes by noise alone, where those of the other labs have a signal. A steady lab may have too
 // little signal to measure, but it drifts at least as far as most. Noisy replays of one update are all equally far apart.
 func (c *comparison) measureNoise(lab *change) float64 {
+	// A lab that touches far fewer values than its peers shares too few with them to show its signal.
+	if float64(lab.current.touchedCount) < c.bitCount/2 {
+		return -1
+	}
 	ratio := c.getChangeRatio(lab)
 	minSignal := min(c.typical.signal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(c.typical.signal-2, 0, 1)
 	// A weak response shows sooner in the median over the peers than in their squares.
@@ -123,44 +128,41 @@ func (c *comparison) measureNoise(lab *change) float64 {
 	return min(anomaly, anomaly*c.getPeerShare())
 }
 
-// measureReplay finds an update that nearly repeats an earlier one of any lab, where the typical update does not.
-func (c *comparison) measureReplay(lab *change) float64 {
-	const fullEvidence, minSteadyDrift, maxSteadyDrift = 0.015, 1.2, 1.5 * driftCycles
-	limit := min(maxReplayDistance, c.typical.distance/4)
-	// On a model that hardly moves, an honest lab with a fixed batch order repeats its earlier epochs.
-	isUnresponsive := c.typical.response > c.getNoise() && lab.response < c.typical.response/2
-	// A slow lab whose language the model ignores changes as little, but drifts steadily. A replay stays near its source, or has just begun.
-	// The drift exceeds driftCycles while the lab slows down.
-	isDrifting := lab.drift >= minSteadyDrift && lab.drift <= maxSteadyDrift
-	anomaly := -1.0
-	for age, round := range c.history {
-		if age > 0 && !isUnresponsive {
-			limit = min(limit, maxIdenticalDistance)
+// measureSizes finds the updates that are far larger than most, beyond what their labs' weights explain.
+func (c *comparison) measureSizes(labs []*change) map[*change]float64 {
+	// The norm grows at most in proportion to the steps, for which the weight stands.
+	const maxRatioPerWeight = 4
+	isAbove := func(ratio float64, getValue func(*change) float64) func(*change) bool {
+		var values []float64
+		var weights []int
+		for _, lab := range labs {
+			values, weights = append(values, getValue(lab)), append(weights, lab.weight)
 		}
-		for participant, earlier := range round.labs {
-			if earlier != nil {
-				distance := c.computeDistance(lab.current, earlier, limit)
-				if distance >= limit || float64(lab.current.countRetrainedBytes(earlier)) > maxRetrainedShare*c.bitCount/8 {
-					continue
-				}
-				if distance < maxIdenticalDistance {
-					return maxAnomaly
-				}
-				if !isDrifting || participant != lab.participant {
-					anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))
-				}
-			}
+		// Faulty labs cannot lower the value of this rank below the honest labs' median, whoever is absent.
+		totalWeight := weighted.Sum(weights)
+		limit := ratio * weighted.Sort(values, weights).Select(min((totalWeight+(weighted.Sum(c.current.roster)-1)/3)/2, totalWeight-1))
+		return func(lab *change) bool { return getValue(lab) > limit }
+	}
+	isLarge := isAbove(maxNormRatio, func(lab *change) float64 { return math.Sqrt(lab.current.squaredNorm) })
+	isLargeForWeight := isAbove(maxRatioPerWeight, func(lab *change) float64 { return math.Sqrt(lab.current.squaredNorm) / float64(lab.weight) })
+	anomalies := map[*change]float64{}
+	for _, lab := range labs {
+		if anomalies[lab] = -1; isLarge(lab) && isLargeForWeight(lab) {
+			anomalies[lab] = 1
 		}
 	}
-	return anomaly
+	return anomalies
 }
 
 // measureCopy finds an update that is far nearer to that of a lab with a lower index than to its own previous one.
 func (c *comparison) measureCopy(index int) float64 {
 	lab, anomaly := c.changes[index], -1.0
+	if lab.current.touchedCount < minSignatureBits {
+		return anomaly
+	}
 	limit := min(lab.distance, c.typical.peerDistance) / 2.5
 	for _, other := range c.changes[:index] {
-		if distance := c.computeDistance(lab.current, other.current, limit); distance < limit {
+		if distance := lab.current.computeDistance(other.current, limit); distance < limit {
 			anomaly = max(anomaly, min(4*(1-distance/limit), 1))
 		}
 	}

@@ -25,9 +25,9 @@ const (
 // change compares a lab's update with its earlier ones of the same fragment, and with its peers'.
 type change struct {
 	participant, weight int
-	current             signature
+	current             *signature
 	// recent holds current and up to baselineCycles earlier signatures, newest first.
-	recent []signature
+	recent []*signature
 	// difference is current less the mean of the earlier ones. It has no steady part, so other data does not bias it.
 	// innovation is current less their least squares fit. They do not predict it, so an attacker cannot oppose it.
 	// step is current less the previous one.
@@ -48,7 +48,7 @@ type change struct {
 	// peerDistance is the distance of the update to the nearest peer's.
 	peerDistance float64
 	// controls holds the current signatures of the peers with the median cosines to current.
-	controls []signature
+	controls []*signature
 	// reuse is the result of computeReuse. hiddenOpposition is how far the sketches fall short of agreement, or 0.
 	reuse, hiddenOpposition float64
 }
@@ -56,11 +56,12 @@ type change struct {
 // comparison holds the changes of one round, and the values that the typical lab has.
 type comparison struct {
 	changes []*change
-	// newLabs have no update in history, so only their participant and current are set.
+	// newLabs have no update in history, or too few labs have one. They are not compared with peers.
 	newLabs []*change
 	current Signatures
 	// history holds the earlier rounds that are comparable, newest first.
-	history  []Signatures
+	history []Signatures
+	// bitCount is the number of sampled values that the typical lab has touched.
 	bitCount float64
 	typical  change
 }
@@ -70,13 +71,11 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		return c
 	}
 	current := rounds[0]
-	c.current, c.bitCount = current, float64(current.bitCount)
+	c.current = current
 	c.history = slices.DeleteFunc(slices.Clone(rounds[1:]), func(round Signatures) bool { return round.signatureShape != current.signatureShape })
-	for participant, signs := range current.labs {
-		if signs == nil || current.roster[participant] == 0 || current.bitCount < minSignatureBits {
-			continue
-		}
-		lab := &change{participant: participant, weight: current.roster[participant], current: signs, recent: []signature{signs}}
+	for _, participant := range current.listPresent() {
+		signs := current.labs[participant]
+		lab := &change{participant: participant, weight: current.roster[participant], current: signs, recent: []*signature{signs}}
 		// A lab that has missed a round is compared with its last updates.
 		for _, round := range c.history {
 			if earlier := round.getSignature(participant); earlier != nil && len(lab.recent) <= baselineCycles {
@@ -87,24 +86,26 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 			c.newLabs = append(c.newLabs, lab)
 			continue
 		}
-		baseline, cosines := lab.recent[1:], c.computeCosines(lab, lab)
-		lab.distance = c.computeDistance(signs, baseline[0], 1)
+		baseline, cosines := lab.recent[1:], computeCosines(lab, lab)
+		lab.distance = signs.computeDistance(baseline[0], 1)
 		lab.persistence = slices.Min(cosines[0][1:len(lab.recent)])
-		coefficients, _ := c.fitSignature(signs, baseline)
+		coefficients, _ := fitSignature(signs, baseline)
 		lab.innovation = newResidual(coefficients, cosines)
 		lab.difference = newResidual(slices.Repeat([]float64{1 / float64(len(baseline))}, len(baseline)), cosines)
 		lab.step = newResidual([]float64{1}, cosines)
 		c.changes = append(c.changes, lab)
 	}
 	if len(c.changes) < certificate.MinFullStepUpdates {
-		return comparison{}
+		c.changes, c.newLabs = nil, append(c.newLabs, c.changes...)
+		return c
 	}
+	c.bitCount = max(c.findQuantile(1, 2, func(lab *change) float64 { return float64(lab.current.touchedCount) }), 1)
 	peers := c.drawPeers()
 	for _, lab := range c.changes {
 		c.compareWithPeers(lab, peers)
 		if lab.distance > 0 {
-			if earlier := c.history[min(driftCycles, len(c.history))-1].getSignature(lab.participant); earlier != nil && !slices.Equal(earlier, lab.recent[1]) {
-				lab.drift = c.computeDistance(lab.current, earlier, 1) / lab.distance
+			if earlier := c.history[min(driftCycles, len(c.history))-1].getSignature(lab.participant); earlier != nil && earlier != lab.recent[1] {
+				lab.drift = lab.current.computeDistance(earlier, 1) / lab.distance
 			}
 		}
 	}
@@ -121,19 +122,6 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		signal:         c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
 	}
 	return c
-}
-
-// computeDistance returns the share of the signs that differ, or any value above limit.
-func (c *comparison) computeDistance(first, second signature, limit float64) float64 {
-	return float64(first.countDifferences(second, int(limit*c.bitCount))) / c.bitCount
-}
-
-// computeCosine returns 0 if second is nil.
-func (c *comparison) computeCosine(first, second signature) float64 {
-	if second == nil {
-		return 0
-	}
-	return 1 - 2*float64(first.countAllDifferences(second))/c.bitCount
 }
 
 func (c *comparison) findQuantile(numerator, denominator int, getValue func(*change) float64) float64 {
@@ -158,7 +146,7 @@ func (c *comparison) drawPeers() (peers []peer) {
 	var totalWeight, omittedWeight int
 	var seed uint64
 	for _, lab := range c.changes {
-		if seed += lab.current[0]; c.current.standings.Get(genesis.Participant(lab.participant)).Harm > maxFreeHarm {
+		if seed += uint64(lab.current.pieces[0].signHash); c.current.standings.Get(genesis.Participant(lab.participant)).Harm > maxFreeHarm {
 			omittedWeight += lab.weight
 		} else {
 			witnesses, totalWeight = append(witnesses, lab), totalWeight+lab.weight
@@ -187,7 +175,7 @@ func (c *comparison) compareWithPeers(lab *change, peers []peer) {
 	}
 	drawCount := weighted.Sum(drawCounts)
 	for _, other := range peers {
-		cosines := c.computeCosines(lab, other.change)
+		cosines := computeCosines(lab, other.change)
 		response := cosines.multiply(lab.difference, other.difference)
 		agreements, responses = append(agreements, cosines[0][0]), append(responses, response)
 		innovations = append(innovations, cosines.multiply(lab.innovation, other.innovation))

@@ -118,8 +118,8 @@ func aggregateWithStandings(rules Rules, updates [][][]byte, standings certifica
 }
 
 func newReferenceRound(rules Rules, step Step, updates [][][]byte) reference.Round {
-	round := reference.Round{StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, InactiveWeight: rules.InactiveWeight, Settings: genesis.Settings{
-		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ResultBits: rules.ResultBits, ScaledStep: rules.ScaledStep,
+	round := reference.Round{Number: rules.Round, StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, InactiveWeight: rules.InactiveWeight, Settings: genesis.Settings{
+		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ResultBits: rules.ResultBits, ScaledStep: rules.ScaledStep, FragmentCount: rules.FragmentCount,
 		OuterRate: step.Rate, OuterMomentum: step.Momentum, Audit: genesis.AuditSettings{BehaviorChecks: !rules.IgnoresScores},
 	}}
 	for participant, pieces := range updates {
@@ -169,6 +169,7 @@ func TestMatchesReference(t *testing.T) {
 			rules := newEqualRules(layout, memberCount)
 			rules.Layout.Width, rules.ScaledStep = codec.Width(1+random.IntN(3)), random.IntN(2) == 0
 			rules.IgnoresScores, rules.ResultBits = random.IntN(10) == 0, []int{4, 2}[(int(seed)+round)%2]
+			rules.Round, rules.FragmentCount = 1000*seed+uint64(round), []int{1, 1, 3, 7, genesis.MaxFragmentCount}[seed%5]
 			maxWeight := []int{1, 3, 20, genesis.MaxWeight}[random.IntN(4)]
 			for participant := range min(round, 1) * (memberCount - 1) {
 				rules.Roster[participant] = random.IntN(maxWeight+1) >> random.IntN(2)
@@ -251,7 +252,7 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 // The expected hash is a constant, so the test also compares compilers: run it with GOARCH=386, and where
 // Go fuses multiplications and additions: with GOAMD64=v3 and -tags purego, or GOARCH=arm64 and -exec qemu-aarch64.
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
-	const expectedHash = "089f35d047b16fae9e11a9427759a68a855ae8257c86c471bf4a49d9ddeb5399"
+	const expectedHash = "2d9350b13071c40bebb7ad4d6887f23f59b5dc35432b3c887fdbb17ebb12af77"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},

@@ -5,11 +5,11 @@ import (
 	"slices"
 )
 
-// This file has the linear algebra on signatures, whose signs are values of 1 and -1.
+// This file has the linear algebra on signatures, whose signs are values of 1, -1 and 0.
 
 // fitSignature returns the coefficients and the R^2 of a least squares fit of target. A regressor has the coefficient 0 if it is nil,
 // or if the earlier ones determine it.
-func (c *comparison) fitSignature(target signature, regressors []signature) (coefficients []float64, explainedShare float64) {
+func fitSignature(target *signature, regressors []*signature) (coefficients []float64, explainedShare float64) {
 	const minVariance = 1e-3
 	// Row i has the entries of the normal equations from the diagonal on, and their right side last.
 	count, vectors := len(regressors), append(slices.Clone(regressors), target)
@@ -17,7 +17,7 @@ func (c *comparison) fitSignature(target signature, regressors []signature) (coe
 	for row, signs := range regressors {
 		rows[row] = make([]float64, count+1)
 		for column := row; signs != nil && column <= count; column++ {
-			rows[row][column] = c.computeCosine(signs, vectors[column])
+			rows[row][column] = signs.computeCosine(vectors[column])
 		}
 	}
 	for pivot, entries := range rows {
@@ -46,10 +46,10 @@ type combination [1 + baselineCycles]float64
 // cosineMatrix holds the cosines of one lab's recent signatures to another's.
 type cosineMatrix [len(combination{})]combination
 
-func (c *comparison) computeCosines(first, second *change) (cosines cosineMatrix) {
+func computeCosines(first, second *change) (cosines cosineMatrix) {
 	for row, signs := range first.recent {
 		for column, other := range second.recent {
-			cosines[row][column] = c.computeCosine(signs, other)
+			cosines[row][column] = signs.computeCosine(other)
 		}
 	}
 	return cosines

@@ -12,7 +12,7 @@ import (
 )
 
 // Each update carries its lab's scores of the other labs' updates of the previous round (probe.go). This file turns them
-// into standings, in integers. journal/reputation.md has the measurements behind each constant.
+// into standings, in integers. journal/reputation.md and honest-credit.md have the measurements behind each constant.
 const (
 	// reputationRecovery is what a reputation regains per cycle of the fragments.
 	reputationRecovery = 8
@@ -26,6 +26,10 @@ const (
 	// A score may fall short by a tolerance. It is maxTolerance while the typical lab's is not positive, and the scores are
 	// mostly noise, and minTolerance once that is a whole unit.
 	minTolerance, maxTolerance = 32, 128
+	// Effects add harm only while the typical one reaches minJudgedEffect.
+	minJudgedEffect = unitScore / 2
+	// A score of exactAnomaly or more rests on an exact comparison. A lower one counts in full with up to fullAnomalyFragments.
+	exactAnomaly, fullAnomalyFragments = 2 * unitScore, 4
 	// Harm recovers by maxRecovery per cycle while the median scores have no shortfall, and by minRecovery once that is a quarter of a unit.
 	minRecovery, maxRecovery = 16, 154
 	// Harm counts the shortfalls beyond it, each of at most one unit, so that two units reach certificate.MaxPaidHarm.
@@ -46,13 +50,15 @@ func (s Score) decode() int { return (int(s) - zeroScore) * max(int(s)-zeroScore
 // scoreTable holds the scores of one kind, by participant.
 type scoreTable []Score
 
-// scoreBounds holds each member's scores of one kind at three ranks among the labs that measured it. They are absent unless
-// those have over a third of the weight. Faulty labs cannot lower high below the honest labs' median, nor raise low above all
-// honest scores, or above their median if all labs have measured.
-type scoreBounds struct{ low, median, high scoreTable }
+// scoreBounds holds each member's scores of one kind at four ranks among the labs that measured it. They are absent unless
+// those have over a third of the weight. Faulty labs cannot lower high below the honest labs' median, nor median below all honest
+// scores. They cannot raise low or lowMedian above all honest scores, nor low above their median if all labs have measured.
+// The two medians differ only where the scorers have at most twice the faulty weight, as those of a heavy lab do.
+type scoreBounds struct{ low, lowMedian, median, high scoreTable }
 
 func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
-	scores := scoreBounds{make(scoreTable, len(j.Roster)), make(scoreTable, len(j.Roster)), make(scoreTable, len(j.Roster))}
+	newTable := func() scoreTable { return make(scoreTable, len(j.Roster)) }
+	scores := scoreBounds{newTable(), newTable(), newTable(), newTable()}
 	var voters []int
 	for index, trailer := range j.trailers {
 		if !j.IgnoresScores && trailer.HasScores() {
@@ -74,6 +80,7 @@ func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
 				return Score(score)
 			}
 			scores.low[participant] = selectScore(min(j.faultyWeight, totalWeight-1-j.faultyWeight))
+			scores.lowMedian[participant] = selectScore(min(totalWeight/2, totalWeight-1-j.faultyWeight))
 			scores.high[participant] = selectScore((totalWeight + j.faultyWeight) / 2)
 			scores.median[participant] = selectScore(max(totalWeight/2, j.faultyWeight))
 		}
@@ -81,24 +88,36 @@ func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
 	return scores
 }
 
-// sortPresent returns the decoded scores that are present, and the weight of their labs.
-func (t scoreTable) sortPresent(roster Roster) (_ weighted.Values[int], totalWeight int) {
-	var values, weights []int
+// selectScore returns the score that 1/divisor of the weight of the scored labs does not exceed. It is absent if all are.
+func (t scoreTable) selectScore(roster Roster, divisor int) Score {
+	var scores []Score
+	var weights []int
 	for participant, score := range t {
 		if score != 0 {
-			values, weights = append(values, score.decode()), append(weights, roster[participant])
+			scores, weights = append(scores, score), append(weights, roster[participant])
 		}
 	}
-	return weighted.Sort(values, weights), weighted.Sum(weights)
+	if len(scores) == 0 {
+		return 0
+	}
+	return weighted.Sort(scores, weights).Select(weighted.Sum(weights) / divisor)
 }
 
 // computeFactors returns a factor for each lab's reputation, in units of 1/FullReputation. They are all full while the
-// weighted mean score reaches a target that two thirds of the weight reach, so a minority with other data keeps its
+// weighted mean effect reaches a target that two thirds of the weight reach, so a minority with other data keeps its
 // share. Otherwise they fall with each lab's deficit, just enough for the mean to reach the target.
-func (t scoreTable) computeFactors(roster Roster) []int {
+func (j *stripeJob) computeFactors(effects scoreBounds) []int {
+	t, roster := slices.Clone(effects.median), j.Roster
 	var target int
-	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
-		target = min(sorted.Select(totalWeight/2)-unitScore/4, sorted.Select(totalWeight/3))
+	if typical := effects.lowMedian.selectScore(roster, 2); typical != 0 {
+		// A lab with over two thirds of the weight has no score. Without it in the mean, the chance deficits of the others would count in full.
+		references := slices.Clone(effects.lowMedian)
+		for _, piece := range j.pieces {
+			if t[piece.Participant] == 0 {
+				t[piece.Participant], references[piece.Participant] = typical, typical
+			}
+		}
+		target = min(typical.decode()-unitScore/4, references.selectScore(roster, 3).decode())
 	}
 	factors := make([]int, len(t))
 	// A lab whose deficit reaches cutoff has the factor 0.
@@ -125,15 +144,12 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 		bounds[kind] = j.combineScores(codec.ScoreKind(kind))
 		j.scores[kind] = bounds[kind].median
 	}
-	factors, harms := j.scores[codec.Effect].computeFactors(j.Roster), j.computeHarms(bounds)
+	factors, harms := j.computeFactors(bounds[codec.Effect]), j.computeHarms(bounds)
 	for participant := range j.Roster {
 		standing := previous.Get(genesis.Participant(participant))
-		if harms[participant] < 0 {
-			harms[participant] = -j.spreadOverCycle(-harms[participant])
-		}
 		harm := min(max(int(standing.Harm)+harms[participant], 0), math.MaxUint8)
-		factor := certificate.FullReputation - j.spreadOverCycle(certificate.FullReputation-factors[participant])
-		reputation := min(int(standing.Reputation)+j.spreadOverCycle(reputationRecovery), certificate.FullReputation) * factor / certificate.FullReputation
+		reputation := min(int(standing.Reputation)+j.spreadOverCycle(reputationRecovery), certificate.FullReputation)
+		reputation -= j.spreadOverCycle(reputation - reputation*factors[participant]/certificate.FullReputation)
 		reputation = min(reputation, max(certificate.FullReputation-2*(harm-maxFreeHarm), minHarmedReputation))
 		// A reputation of 0 for all accepted updates would leave no mean.
 		standing.Reputation = uint8(max(reputation, 1))
@@ -142,69 +158,70 @@ func (j *stripeJob) updateStandings(previous certificate.Standings) {
 	}
 }
 
-// spreadOverCycle returns one round's part of a change per cycle. Only an anomaly counts in full in every round, so that honest
-// updates of the other fragments do not offset the poison in one. Averaged scores are too persistent for that.
+// spreadOverCycle returns this round's part of a change per cycle. The parts of the rounds kC to kC+C-1 add up to change exactly.
+// The rounds that get the remainder move on by one in each cycle, so that no fragment is always left out.
 func (r Rules) spreadOverCycle(change int) int {
-	fragmentCount := max(r.FragmentCount, 1)
-	return (change + fragmentCount - 1) / fragmentCount
+	fragmentCount := uint64(max(r.FragmentCount, 1))
+	phase := int((r.Round%fragmentCount + r.Round/fragmentCount) % fragmentCount)
+	return change*(phase+1)/int(fragmentCount) - change*phase/int(fragmentCount)
 }
 
 // findMedian returns the decoded score of the typical lab, or 0.
 func (t scoreTable) findMedian(roster Roster) int {
-	if sorted, totalWeight := t.sortPresent(roster); totalWeight > 0 {
-		return sorted.Select(totalWeight / 2)
+	if score := t.selectScore(roster, 2); score != 0 {
+		return score.decode()
 	}
 	return 0
 }
 
-// expectation holds the scores from which each lab's shortfalls follow, and the typical ones.
-type expectation struct {
-	effects, agreements, responses scoreTable
-	typicalEffect, typicalResponse int
-}
-
-// computeShortfalls returns 0 for a score that is absent. An update like the typical one should have the typical effect, and an
-// unlike one at least none. Every response should be at least 0.
-func (e expectation) computeShortfalls(participant int) (effectShortfall, responseShortfall int) {
-	if effect, agreement := e.effects[participant], e.agreements[participant]; effect != 0 && agreement != 0 {
-		effectShortfall = min(e.typicalEffect, scaleByScore(e.typicalEffect, agreement.decode())) - effect.decode()
+// computeShortfall returns how far a member's score is below 0, or below typical if that is lower. An absent score has none.
+func (t scoreTable) computeShortfall(participant, typical int) int {
+	if t[participant] == 0 {
+		return 0
 	}
-	if response := e.responses[participant]; response != 0 {
-		responseShortfall = min(e.typicalResponse, 0) - response.decode()
-	}
-	return effectShortfall, responseShortfall
+	return min(typical, 0) - t[participant].decode()
 }
 
 // computeHarms returns the change of each lab's harm, which depends on its own scores and not on how many labs attack. It grows
 // by the bounds that favour the lab, so false scores hardly raise it. It recovers by the medians, so they hardly lower it either.
 // An anomaly is a change of the harm already. A lab that alone lacks one had no update, and a pause must not recover its credit.
 func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int {
-	effects, agreements, responses := bounds[codec.Effect], bounds[codec.Agreement], bounds[codec.Response]
-	favouring := expectation{effects.high, agreements.low, responses.high, effects.low.findMedian(j.Roster), responses.low.findMedian(j.Roster)}
-	median := expectation{effects.median, agreements.median, responses.median, effects.median.findMedian(j.Roster), responses.median.findMedian(j.Roster)}
-	computeExcess := func(shortfall, typical int) int {
-		return shortfall - maxTolerance + scaleByScore(maxTolerance-minTolerance, typical)
-	}
-	harms, anomalies := make([]int, len(j.Roster)), bounds[codec.Anomaly].low
-	hasAnomalies := slices.Max(anomalies) != 0
-	for participant := range harms {
-		effectShortfall, responseShortfall := favouring.computeShortfalls(participant)
-		excess := min(max(computeExcess(effectShortfall, favouring.typicalEffect), computeExcess(responseShortfall, favouring.typicalResponse)), unitScore)
-		if excess > 0 {
-			excess = j.spreadOverCycle(excess)
-		} else {
-			effectShortfall, responseShortfall = median.computeShortfalls(participant)
-			excess = min(2*max(effectShortfall, responseShortfall, 0)-maxRecovery, -minRecovery)
+	harms := slices.Repeat([]int{-maxRecovery}, len(j.Roster))
+	for _, kind := range []codec.ScoreKind{codec.Effect, codec.Response} {
+		scores := bounds[kind]
+		lowTypical, medianTypical := scores.low.findMedian(j.Roster), scores.median.findMedian(j.Roster)
+		// Honest updates raise other labs' loss for many rounds where most hardly lower it, and where one heavy lab measures it or makes the step.
+		if kind == codec.Effect && (lowTypical < minJudgedEffect || slices.Max(j.weights) > j.faultyWeight) {
+			continue
 		}
+		tolerance := maxTolerance - (maxTolerance-minTolerance)*min(max(lowTypical, 0), unitScore)/unitScore
+		for participant := range harms {
+			excess := min(scores.high.computeShortfall(participant, lowTypical)-tolerance, unitScore)
+			if excess <= 0 {
+				excess = min(2*scores.median.computeShortfall(participant, medianTypical)-maxRecovery, -minRecovery)
+			}
+			harms[participant] = max(harms[participant], excess)
+		}
+	}
+	anomalies := bounds[codec.Anomaly].low
+	hasAnomalies := slices.Max(anomalies) != 0
+	for participant, excess := range harms {
 		if anomaly := anomalies[participant]; anomaly != 0 {
-			excess = max(excess, anomaly.decode())
+			excess = max(excess, j.scaleAnomaly(anomaly.decode()))
 		} else if hasAnomalies {
 			excess = max(excess, 0)
 		}
-		harms[participant] = excess / scorePerHarm
+		harms[participant] = j.spreadOverCycle(excess / scorePerHarm)
 	}
 	return harms
 }
 
-// scaleByScore multiplies value by a decoded score that is clamped to the range from 0 to one unit.
-func scaleByScore(value, score int) int { return value * min(max(score, 0), unitScore) / unitScore }
+// scaleAnomaly returns an anomaly as a change per cycle. A positive one counts for several rounds of the cycle, so that honest updates of
+// the other fragments do not offset the poison in one. If a statistical one counted for all of many, chance ones would outweigh the recovery.
+func (r Rules) scaleAnomaly(anomaly int) int {
+	fragmentCount := max(r.FragmentCount, 1)
+	if anomaly < exactAnomaly {
+		fragmentCount = min(fragmentCount, fullAnomalyFragments)
+	}
+	return max(anomaly, anomaly*fragmentCount)
+}

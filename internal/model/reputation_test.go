@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 // scoredNetwork aggregates rounds of equal labs.
@@ -36,6 +37,7 @@ func (n *scoredNetwork) runRound(vectors [][]float32, getScores func(lab int) []
 		must(0, encoder.EncodeRange(0, vector))
 		updates[lab] = must(encoder.Finish())
 	}
+	n.rules.Round++
 	n.results = aggregateWithStandings(n.rules, updates, n.standings)
 	aggregate := bytes.NewReader(slices.Concat(n.results...))
 	n.standings = must(n.rules.ReadStandings(aggregate)).Value
@@ -90,12 +92,13 @@ func TestStandingsFollowTheScores(t *testing.T) {
 		hasWeight, isPaid                bool
 	}{
 		"a third flips its signs":           {10, 3, 7, flipped, true, false, false},
-		"a third ascends and omits scores":  {10, 3, 7, ratios{-0.5, 1, 1}, false, false, false},
+		"a third ascends and omits scores":  {10, 3, 7, ratios{-0.7, 1, 1}, false, false, false},
 		"one lab of 100 flips its signs":    {100, 1, 99, flipped, true, false, false},
 		"only the anomaly shows an attack":  {100, 1, 99, ratios{1, 1, 1, 1}, true, false, false},
 		"only the response shows a flip":    {10, 3, 7, ratios{0, -1, -1}, true, false, false},
 		"a third has other data":            {10, 3, 7, otherData, false, true, true},
 		"a third is slightly harmful":       {10, 3, 7, ratios{-0.25, 0, 0}, false, false, true},
+		"its effect is near 0":              {10, 1, 9, ratios{0, 1, 1}, false, true, true},
 		"one lab takes few steps":           {10, 1, 9, ratios{0.1, 0.1}, false, true, true},
 		"half of the labs score":            {10, 3, 5, flipped, false, false, false},
 		"a third alone cannot lower scores": {10, 3, 3, worst, false, true, true},
@@ -125,6 +128,91 @@ func TestStandingsFollowTheScores(t *testing.T) {
 		}
 		if n.standings != "" {
 			t.Errorf("%s: the standings %+v have not recovered", name, n.standings.List())
+		}
+	}
+}
+
+// The honest labs give each other the typical scores, and the faulty ones any, also of labs that no honest one has measured.
+func TestFalseScoresMoveNoStandingAtAnyWeights(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		labCount := 4 + random.IntN(6)
+		n := newScoredNetwork(labCount, 64, 1)
+		for lab := range n.rules.Roster {
+			n.rules.Roster[lab] = 1 + random.IntN(3)
+		}
+		n.rules.Roster[0] *= 1 + random.IntN(12)
+		honestCount, faultyWeight := labCount, n.rules.getThresholds().MaxFaultyWeight()
+		for weighted.Sum(n.rules.Roster[honestCount-1:]) <= faultyWeight && (honestCount == labCount || random.IntN(3) > 0) {
+			honestCount--
+		}
+		vectors := slices.Repeat([][]float32{generateValues(random, 64, 1e-3)}, labCount)
+		for range 4 {
+			n.runRound(vectors, func(lab int) []byte {
+				scores := buildScores(honestCount, 0, ratios{1, 1, 1, -0.4}, ratios{})
+				if lab >= honestCount {
+					scores = make([]byte, codec.ScoreKindCount*labCount)
+					for index := range scores {
+						scores[index] = []byte{0, 1, math.MaxUint8}[random.IntN(3)]
+					}
+				}
+				return scores
+			})
+			if list := n.standings.List(); len(list) > 0 && int(list[0].Participant) < honestCount {
+				t.Fatalf("seed %d: with the weights %v, of which %d are honest, a standing is %+v", seed, n.rules.Roster, honestCount, list[0])
+			}
+		}
+	}
+}
+
+func TestStandingsChangeEquallyPerCycleAtAnyFragmentCount(t *testing.T) {
+	typical, vectors := ratios{1, 1, 1, -0.6}, slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 64, 1e-3)}, 4)
+	for name, scores := range map[string]ratios{
+		"small shortfall of the response": {1, 1, -0.2, -0.6}, "negative response": {1, 1, -0.5, -0.6}, "negative effect": {-0.3, 1, 1, -0.6}, "flip": {-1, -1, -1, -0.6},
+	} {
+		var expected []uint8
+		for _, fragmentCount := range []int{1, 3, 8, 32, 100, genesis.MaxFragmentCount} {
+			n := newScoredNetwork(4, 64, 1)
+			n.rules.FragmentCount, n.rules.Round = fragmentCount, uint64(fragmentCount-1)
+			var harms []uint8
+			for _, last := range []ratios{scores, scores, scores, typical} {
+				for range fragmentCount {
+					n.runRound(vectors, func(int) []byte { return buildScores(4, 1, typical, last) })
+				}
+				harms = append(harms, n.standings.Get(3).Harm)
+			}
+			if fragmentCount == 1 {
+				expected = harms
+			}
+			if !slices.Equal(harms, expected) || harms[0] == 0 {
+				t.Errorf("%s: with %d fragments the cycles end with the harms %v, expected %v", name, fragmentCount, harms, expected)
+			}
+			n.standings = certificate.NewStandings([]certificate.Standing{{Participant: 3, Reputation: 100}})
+			for range fragmentCount {
+				n.runRound(vectors, func(int) []byte { return nil })
+			}
+			if reputation := n.standings.Get(3).Reputation; reputation != 100+reputationRecovery {
+				t.Errorf("with %d fragments the reputation 100 recovers to %d in a cycle, expected %d", fragmentCount, reputation, 100+reputationRecovery)
+			}
+		}
+	}
+}
+
+// Each fragment has the same chance of an anomaly, so their number per cycle grows with the fragments.
+func TestChanceAnomaliesCostNoCreditWithManyFragments(t *testing.T) {
+	vectors := slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 64, 1e-3)}, 4)
+	for _, fragmentCount := range []int{1, 16, genesis.MaxFragmentCount} {
+		n := newScoredNetwork(4, 64, 1)
+		n.rules.FragmentCount = fragmentCount
+		for round := range 1000 {
+			last := ratios{1, 1, 1, []float64{1, -0.6}[min(round%20, 1)]}
+			if n.runRound(vectors, func(int) []byte { return buildScores(4, 1, ratios{1, 1, 1, -0.6}, last) }); !n.standings.Get(3).IsPaid() {
+				t.Fatalf("with %d fragments round %d has the standing %+v", fragmentCount, round+1, n.standings.Get(3))
+			}
+		}
+		n.runRound(vectors, func(int) []byte { return buildScores(4, 1, ratios{1, 1, 1, -0.6}, ratios{1, 1, 1, maxAnomaly}) })
+		if standing := n.standings.Get(3); standing.IsPaid() {
+			t.Errorf("with %d fragments an exact repetition leaves the standing %+v, expected no credit", fragmentCount, standing)
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 // source is an earlier signature of another lab, or of the majority.
 type source struct {
 	// current is the same lab's current signature, or nil.
-	earlier, current signature
+	earlier, current *signature
 	// advantage is how much more the compared update correlates with earlier than with current.
 	advantage float64
 }
@@ -32,17 +32,17 @@ type source struct {
 func (c *comparison) findSources(lab *change) (sources []source) {
 	currentCosines := make([]float64, len(c.current.labs))
 	for participant, signs := range c.current.labs {
-		currentCosines[participant] = c.computeCosine(lab.current, signs)
+		currentCosines[participant] = lab.current.computeCosine(signs)
 	}
-	addSource := func(earlier, current signature, currentCosine float64) {
-		cosine := c.computeCosine(lab.current, earlier)
+	addSource := func(earlier, current *signature, currentCosine float64) {
+		cosine := lab.current.computeCosine(earlier)
 		advantage := math.Abs(cosine - currentCosine)
 		if math.Abs(cosine) > math.Abs(currentCosine) && (len(sources) < maxSourceCount || advantage > sources[maxSourceCount-1].advantage) {
 			index, _ := slices.BinarySearchFunc(sources, advantage, func(other source, advantage float64) int { return cmp.Compare(advantage, other.advantage) })
 			sources = slices.Insert(sources, index, source{earlier, current, advantage})[:min(len(sources)+1, maxSourceCount)]
 		}
 	}
-	majorityCosine := c.computeCosine(lab.current, c.current.majority)
+	majorityCosine := lab.current.computeCosine(c.current.majority)
 	for _, round := range c.history {
 		// The current majority is no control, because it contains the lab's own update and its colluders'.
 		addSource(round.majority, nil, majorityCosine)
@@ -58,7 +58,7 @@ func (c *comparison) findSources(lab *change) (sources []source) {
 // computeReuse returns the share of an update's variance that its sources explain, less the share that current updates explain.
 // Both regressions include the lab's own earlier updates, so an attacker cannot frame it by publishing a prediction from those.
 func (c *comparison) computeReuse(lab *change) float64 {
-	var own, earlier []signature
+	var own, earlier []*signature
 	for _, round := range c.history {
 		own = append(own, round.getSignature(lab.participant))
 	}
@@ -66,8 +66,8 @@ func (c *comparison) computeReuse(lab *change) float64 {
 	for _, source := range c.findSources(lab) {
 		earlier, current = append(earlier, source.earlier), append(current, source.current)
 	}
-	_, earlierShare := c.fitSignature(lab.current, slices.Concat(own, earlier))
-	_, currentShare := c.fitSignature(lab.current, slices.Concat(own, current))
+	_, earlierShare := fitSignature(lab.current, slices.Concat(own, earlier))
+	_, currentShare := fitSignature(lab.current, slices.Concat(own, current))
 	return earlierShare - currentShare
 }
 

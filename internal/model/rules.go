@@ -35,6 +35,8 @@ type Rules struct {
 	Layout          codec.Layout
 	ProtocolVersion int
 	Roster          Roster
+	// Round is the number of the round. Only the standings depend on it.
+	Round uint64
 	// InactiveWeight is the part of Roster's weight that the thresholds omit.
 	InactiveWeight int
 	// ResultBits is genesis.Settings.ResultBits.
@@ -50,7 +52,7 @@ type Rules struct {
 // NewRules returns the Rules of a round that config governs, and in which every lab is active. No size depends on the activity.
 func NewRules(config *genesis.Config, round uint64, stripeCount int) Rules {
 	rules := newRulesWithoutLayout(config)
-	rules.Layout = codec.NewConfigLayout(config, round, stripeCount)
+	rules.Round, rules.Layout = round, codec.NewConfigLayout(config, round, stripeCount)
 	return rules
 }
 

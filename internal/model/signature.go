@@ -2,31 +2,39 @@ package model
 
 import (
 	"encoding/binary"
-	"fmt"
-	"io"
 	"math"
 	"math/bits"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 // A result holds a signature of each lab's piece: the signs of some of its values. A sketch has another sample in each round,
 // so that no lab can foresee it. A signature has the same one, so that it compares updates of different rounds (anomaly.go).
+// Before protocol version 6 it has only the sampled signs.
+//
+//	| sampled signs | sign hash u32 | piece norm key u16 |
 const (
 	// maxSignatureBytes is the size of a whole update's signature. It halves above signatureRosterSize members, and again above twice as many.
 	maxSignatureBytes   = 2048
 	signatureRosterSize = 128
 	blockSignBytes      = codec.BlockSize / 8
+	// untouchedSigns is the byte of a block that is zero. Eight negative values have negativeSigns instead, which has one sign wrong.
+	untouchedSigns, negativeSigns = 0, 1
+	signHashBytes, normKeyBytes   = 4, 2
 )
 
 // countSignatureBytes returns the size of one lab's signature of a stripe.
 func (r Rules) countSignatureBytes(stripe int) int {
-	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) {
-		return 0
+	if !genesis.RuleSignHashes.AppliesTo(r.ProtocolVersion) {
+		return r.countSignatureSlots(stripe)
 	}
+	return r.countSignatureSlots(stripe) + signHashBytes + normKeyBytes
+}
+
+// countSignatureSlots returns the number of bytes of sampled signs in it.
+func (r Rules) countSignatureSlots(stripe int) int {
 	updateBytes := maxSignatureBytes >> min(bits.Len(uint((len(r.Roster)-1)/signatureRosterSize)), 2)
 	return min((updateBytes+r.Layout.StripeCount-1)/r.Layout.StripeCount, blockSignBytes*r.Layout.GetBlockCount(stripe))
 }
@@ -42,7 +50,7 @@ func (r Rules) listSignaturePositions(stripe int) (positions []int) {
 		totalWeight += getWeight(blocks)
 	}
 	// Slot i is at (i*S + stripe) / slotCount of the total weight.
-	slotCount := r.countSignatureBytes(stripe) * r.Layout.StripeCount
+	slotCount := r.countSignatureSlots(stripe) * r.Layout.StripeCount
 	offset := stripe * totalWeight
 	for _, blocks := range ranges {
 		length := getWeight(blocks) * slotCount
@@ -56,130 +64,79 @@ func (r Rules) listSignaturePositions(stripe int) (positions []int) {
 
 // ListSignatureSpans returns the parameters whose signs a signature has.
 func (r Rules) ListSignatureSpans() (spans []codec.Span) {
-	cursor := r.Layout.NewBlockCursor()
 	for stripe := range r.Layout.StripeCount {
-		for _, position := range r.listSignaturePositions(stripe) {
-			block := cursor.GetSpan(r.Layout.GetGlobalBlock(stripe, position/blockSignBytes))
-			start := min(block.Start+8*(position%blockSignBytes), block.End)
-			spans = append(spans, codec.Span{Start: start, End: min(start+8, block.End)})
-		}
+		spans = append(spans, r.listSlotSpans(stripe)...)
 	}
 	return spans
 }
 
-// putSignature writes those bytes of a lab's signature that lie in the blocks [start, end), whose groups are in data.
-func (j *stripeJob) putSignature(participant genesis.Participant, data []byte, start, end int) {
-	encoded := j.result[len(j.result)-(len(j.Roster)-int(participant))*j.signatureSize:]
+// listSlotSpans returns the parameters of each of listSignaturePositions. A position in the padding of a block has none.
+func (r Rules) listSlotSpans(stripe int) (spans []codec.Span) {
+	cursor := r.Layout.NewBlockCursor()
+	for _, position := range r.listSignaturePositions(stripe) {
+		block := cursor.GetSpan(r.Layout.GetGlobalBlock(stripe, position/blockSignBytes))
+		start := min(block.Start+8*(position%blockSignBytes), block.End)
+		spans = append(spans, codec.Span{Start: start, End: min(start+8, block.End)})
+	}
+	return spans
+}
+
+// sliceSignature returns the bytes of j.result that hold a member's signature.
+func (j *stripeJob) sliceSignature(participant genesis.Participant) []byte {
+	return j.result[len(j.result)-(len(j.Roster)-int(participant))*j.signatureSize:][:j.signatureSize]
+}
+
+// blockMasks has, for each block of a tile's groups, a set bit for each of its values that is no padding. The signs of the padding
+// are arbitrary, so they would hide a repetition.
+type blockMasks [][codec.GroupBlocks]uint64
+
+// listBlockMasks returns those of the blocks [start, end), in the capacity of masks.
+func (j *stripeJob) listBlockMasks(masks blockMasks, start, end int) blockMasks {
+	masks, cursor := resizeSlice(masks, (end-start+codec.GroupBlocks-1)/codec.GroupBlocks), j.Layout.NewBlockCursor()
+	clear(masks)
+	for index := range end - start {
+		span := cursor.GetSpan(j.Layout.GetGlobalBlock(j.stripe, start+index))
+		masks[index/codec.GroupBlocks][index%codec.GroupBlocks] = math.MaxUint64 >> (codec.BlockSize - (span.End - span.Start))
+	}
+	return masks
+}
+
+// putSampledSigns writes those bytes of a lab's signature that lie in the blocks from start on, whose groups are in data.
+func (j *stripeJob) putSampledSigns(participant genesis.Participant, data []byte, start int, masks blockMasks) {
+	encoded, end := j.sliceSignature(participant), start+codec.GroupBlocks*len(masks)
 	slot, _ := slices.BinarySearch(j.signaturePositions, blockSignBytes*start)
 	for ; slot < len(j.signaturePositions) && j.signaturePositions[slot] < blockSignBytes*end; slot++ {
 		position := j.signaturePositions[slot]
-		if block := j.Layout.GetBlock(data, position/blockSignBytes-start); block.ScaleCode != 0 {
-			encoded[slot] = byte(block.Plane2 >> (8 * (position % blockSignBytes)))
+		index := position/blockSignBytes - start
+		if block := j.Layout.GetBlock(data, index); block.ScaleCode != 0 {
+			signs := block.Plane2 & masks[index/codec.GroupBlocks][index%codec.GroupBlocks]
+			encoded[slot] = max(byte(signs>>(8*(position%blockSignBytes))), negativeSigns)
 		}
 	}
 }
 
-// signature has a set bit for each positive value. That of a lab without an update, or without a positive value, is nil.
-type signature []uint64
-
-// countDifferences returns the number of signs in which s differs from other, or any number above limit.
-func (s signature) countDifferences(other signature, limit int) (count int) {
-	for index := 0; index < len(s) && count <= limit; index++ {
-		count += bits.OnesCount64(s[index] ^ other[index])
-	}
-	return count
-}
-
-// countAllDifferences is countDifferences without a limit, and three times as fast.
-func (s signature) countAllDifferences(other signature) (count int) {
-	for other = other[:len(s)]; len(s) >= 4 && len(other) >= 4; s, other = s[4:], other[4:] {
-		count += bits.OnesCount64(s[0]^other[0]) + bits.OnesCount64(s[1]^other[1]) + bits.OnesCount64(s[2]^other[2]) + bits.OnesCount64(s[3]^other[3])
-	}
-	return count + s.countDifferences(other, math.MaxInt)
-}
-
-// countRetrainedBytes returns the number of bytes in which s differs from other by at least half of the signs.
-func (s signature) countRetrainedBytes(other signature) (count int) {
-	for index, word := range s {
-		for differences := word ^ other[index]; differences != 0; differences >>= 8 {
-			count += min(bits.OnesCount8(uint8(differences))/4, 1)
-		}
-	}
-	return count
-}
-
-// Signatures holds those of one aggregate, over all its stripes. The zero value is empty.
-type Signatures struct {
-	roster Roster
-	// labs is indexed by participant.
-	labs []signature
-	// majority has the sign that most of the weight has.
-	majority signature
-	// standings are those after the round.
-	standings certificate.Standings
-	signatureShape
-}
-
-// signatureShape is equal for two rounds of a fragment if their signatures have the same sample.
-type signatureShape struct{ stripeCount, slotCount, bitCount int }
-
-// ReadSignatures takes an aggregate, which is the concatenated results. Those of an earlier protocol version are empty.
-func (r Rules) ReadSignatures(aggregate io.ReaderAt) (Signatures, error) {
-	if !genesis.RuleStandings.AppliesTo(r.ProtocolVersion) {
-		return Signatures{}, nil
-	}
-	s, encoded := Signatures{roster: r.Roster, labs: make([]signature, len(r.Roster))}, make([][]byte, len(r.Roster))
-	s.stripeCount = r.Layout.StripeCount
-	var resultEnd int64
-	for stripe := range r.Layout.StripeCount {
-		resultEnd += int64(r.GetResultSize(stripe))
-		size, usedSize := r.countSignatureBytes(stripe), len(r.listSignaturePositions(stripe))
-		section := make([]byte, len(r.Roster)*size)
-		if err := readFullAt(aggregate, section, resultEnd-int64(len(section))); err != nil {
-			return Signatures{}, fmt.Errorf("read the signatures of stripe %d: %w", stripe, err)
-		}
-		for participant := range encoded {
-			encoded[participant] = append(encoded[participant], section[participant*size:][:usedSize]...)
-		}
-		s.slotCount, s.bitCount = s.slotCount+size, s.bitCount+8*usedSize
-	}
-	for participant, data := range encoded {
-		if slices.ContainsFunc(data, func(signs byte) bool { return signs != 0 }) {
-			for word := range slices.Chunk(append(data, make([]byte, -len(data)&7)...), 8) {
-				s.labs[participant] = append(s.labs[participant], binary.LittleEndian.Uint64(word))
+// hashSigns returns the sum of one term for each nonzero block from start on, whose groups are in data. A scale changes no term.
+// It need not resist collisions: a lab gains nothing from one, and changes its hash with a single sign anyway.
+func hashSigns(width codec.Width, data []byte, start int, masks blockMasks) (sum uint32) {
+	const signOffset, indexFactor, signBytes = 0xa0761d6478bd642f, 0x9e3779b97f4a7c15, codec.GroupBlocks * blockSignBytes
+	factor, groupBytes := uint64(start)*indexFactor, width.GroupBytes()
+	for group := range masks {
+		codes, signs := (*[codec.GroupBlocks]byte)(data[group*groupBytes:]), (*[signBytes]byte)(data[(group+1)*groupBytes-signBytes:])
+		for lane, mask := range &masks[group] {
+			if factor += indexFactor; codes[lane] != 0 {
+				high, low := bits.Mul64(binary.LittleEndian.Uint64(signs[blockSignBytes*lane:])&mask^signOffset, factor)
+				sum += uint32(high ^ low)
 			}
 		}
 	}
-	standings, err := r.ReadStandings(aggregate)
-	s.majority, s.standings = s.computeMajority(), standings.Value
-	return s, err
+	return sum
 }
 
-func (s Signatures) computeMajority() (majority signature) {
-	weights, totalWeight := make([]int32, (s.bitCount+63)&^63), int32(0)
-	for participant, signs := range s.labs {
-		weight := int32(s.roster[participant])
-		for index, word := range signs {
-			for ; word != 0; word &= word - 1 {
-				weights[64*index+bits.TrailingZeros64(word)] += weight
-			}
-		}
-		if signs != nil {
-			totalWeight += weight
-		}
+// finishSignatures writes what follows the sampled signs. signHashes is indexed as j.pieces is.
+func (j *stripeJob) finishSignatures(signHashes []uint32) {
+	for index, piece := range j.pieces {
+		encoded := j.sliceSignature(piece.Participant)[j.signatureSize-signHashBytes-normKeyBytes:]
+		binary.LittleEndian.PutUint32(encoded, signHashes[index])
+		binary.LittleEndian.PutUint16(encoded[signHashBytes:], uint16(j.trailers[index].PieceNorm))
 	}
-	majority = make(signature, len(weights)/64)
-	for index, weight := range weights {
-		if 2*weight > totalWeight {
-			majority[index/64] |= 1 << (index % 64)
-		}
-	}
-	return majority
-}
-
-func (s Signatures) getSignature(participant int) signature {
-	if participant >= len(s.labs) {
-		return nil
-	}
-	return s.labs[participant]
 }

@@ -40,7 +40,7 @@ func (s *Sketches) decodeSigns(participant int) (stripes [][]blockSigns) {
 	return stripes
 }
 
-// computeSignCosine returns the mean product of the signs where neither is 0.
+// computeSignCosine returns the mean product of the signs where neither is 0. The few that sparse updates share count as a quarter of all.
 func computeSignCosine(first, second []blockSigns) float64 {
 	var count, differenceCount int
 	for index, signs := range first {
@@ -48,7 +48,7 @@ func computeSignCosine(first, second []blockSigns) float64 {
 		count += bits.OnesCount64(mask)
 		differenceCount += bits.OnesCount64(mask & (signs.isPositive ^ second[index].isPositive))
 	}
-	return float64(count-2*differenceCount) / float64(max(count, 1))
+	return float64(count-2*differenceCount) / float64(max(count, len(first)*codec.BlockSize/4, 1))
 }
 
 // lowestAgreements holds the means of a lab's lowest agreements by stripe: of one, of a quarter of them, and of all.

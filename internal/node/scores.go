@@ -8,9 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
-// maxSteplessCycles bounds the search for the last step of a fragment before a scored one.
-const maxSteplessCycles = 8
-
 // recentUpdates holds the pieces of the lab's last two updates of each fragment. After a restart it gives no response scores for two cycles.
 type recentUpdates struct {
 	mutex   sync.Mutex
@@ -46,9 +43,10 @@ func (n *Node) NewScorer(round uint64) (*model.Scorer, error) {
 	}
 	current, err := n.readScoredRound(round)
 	var previous model.ScoredRound
-	cycle := uint64(n.options.Genesis.Settings.GetFragmentCount())
-	for age := cycle; err == nil && !current.IsEmpty() && previous.IsEmpty() && age <= min(round, maxSteplessCycles*cycle); age += cycle {
-		previous, err = n.readScoredRound(round - age)
+	for _, earlier := range n.listEarlierRounds(round) {
+		if err == nil && !current.IsEmpty() && previous.IsEmpty() {
+			previous, err = n.readScoredRound(earlier)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -90,11 +88,24 @@ func (n *Node) prepareAnomalies() {
 	}
 }
 
-// readSignatures returns those of round and of its fragment's earlier rounds, newest first. An unreadable round has empty ones.
-func (n *Node) readSignatures(round uint64) (rounds []model.Signatures) {
+// listEarlierRounds returns the rounds of a fragment with which round is compared, newest first. It omits those that a rollback before
+// round has undone: training on the restored model repeats their updates, and does not respond to their steps.
+func (n *Node) listEarlierRounds(round uint64) (rounds []uint64) {
 	cycle := uint64(n.options.Genesis.Settings.GetFragmentCount())
-	for age := uint64(0); age < round && age <= model.HistoryCycles*cycle; age += cycle {
-		signatures, _ := n.models.ReadSignatures(round - age)
+	firstRound := round - min(round-1, model.HistoryCycles*cycle)
+	rollbacks, err := n.GetLedgerHistory().ListRollbacks(firstRound, n.chain.GetHead().GetConfig(round))
+	for age := cycle; err == nil && age <= round-firstRound; age += cycle {
+		if rollbacks.FindUndoing(round-age) == nil {
+			rounds = append(rounds, round-age)
+		}
+	}
+	return rounds
+}
+
+// readSignatures returns those of round and of listEarlierRounds. An unreadable round has empty ones.
+func (n *Node) readSignatures(round uint64) (rounds []model.Signatures) {
+	for _, number := range append([]uint64{round}, n.listEarlierRounds(round)...) {
+		signatures, _ := n.models.ReadSignatures(number)
 		rounds = append(rounds, signatures)
 	}
 	return rounds
@@ -105,7 +116,7 @@ func (n *Node) readSignatures(round uint64) (rounds []model.Signatures) {
 func (n *Node) addMissingScores(round uint64, pieces [][]byte) bool {
 	config := n.chain.GetHead().GetConfig(round)
 	layout, cycle := availability.GetCodecLayout(config, round), uint64(config.Settings.GetFragmentCount())
-	if round <= 2*cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
+	if round <= cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
 		return false
 	}
 	scores := n.getAnomalies(round - cycle).GetScores()

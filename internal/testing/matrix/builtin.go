@@ -46,6 +46,12 @@ type builtinRun struct {
 
 // planLabs returns each lab's steps per cycle, and its weight if o.IsWeighted.
 func (o Options) planLabs() (stepCounts, weights []int) {
+	if o.LabWeights != nil {
+		for _, weight := range o.LabWeights {
+			stepCounts = append(stepCounts, minStepCount*weight/slices.Min(o.LabWeights))
+		}
+		return stepCounts, o.LabWeights
+	}
 	for index := range o.LabCount {
 		stepCounts = append(stepCounts, int(math.Round(minStepCount*math.Pow(4, float64(index%stepLevels)/(stepLevels-1)))))
 	}
@@ -78,7 +84,7 @@ func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 		labRecipe.StepCount = max(stepCounts[index]/options.getFragmentCount(), 1)
 		start.labs[index] = trainer.NewLab(labRecipe, genesis.Participant(index))
 		// An attacker with the compute of several average labs also has their data. Otherwise it would harm the model by overfitting alone.
-		for extra := 1; stepCounts[index] > maxStepCount && extra < stepCounts[index]*options.LabCount/weighted.Sum(stepCounts); extra++ {
+		for extra := 1; options.IsWeighted && stepCounts[index] > maxStepCount && extra < stepCounts[index]*options.LabCount/weighted.Sum(stepCounts); extra++ {
 			start.labs[index].AddShard(genesis.Participant(index + extra*options.LabCount))
 		}
 	})

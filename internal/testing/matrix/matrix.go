@@ -30,6 +30,8 @@ type Options struct {
 	// weight, however many they are, and take Overstatement times fewer steps than their weight stands for.
 	IsWeighted    bool    `json:"weighted"`
 	Overstatement float64 `json:"overstatement"`
+	// LabWeights, if not nil, replaces IsWeighted. A lab's steps are in proportion to its weight, and its data is not.
+	LabWeights []int `json:"lab_weights,omitempty"`
 	// Scoring is that of the honest labs. Empty selects ScoringProbes.
 	Scoring Scoring `json:"scoring"`
 	// Censor has the attackers endorse only forged updates.

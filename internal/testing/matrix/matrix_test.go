@@ -88,17 +88,19 @@ func checkAttacksAreUnpaidAndHarmless(t *testing.T, options Options) {
 	}
 }
 
-// The attackers are never found, so their false scores count in every round.
+// The backdoor is never found, so their false scores count in every round.
 func TestFalseScoresCostNoCreditWithFragments(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
 	options := testOptions
-	options.Attacks, options.Phases, options.Seeds, options.Censor = []string{"partial_replay"}, []Phase{PhaseLate}, []uint64{1502}, false
+	options.Attacks, options.Phases, options.Seeds, options.Censor = []string{"partial_replay", "backdoor"}, []Phase{PhaseLate}, []uint64{1502}, false
 	options.LabCount, options.AttackerShare, options.StripeCount, options.WarmUpRounds, options.RoundCount = 10, 0.3, 4, 40, 24
 	options.FragmentCount, options.UpdateBits, options.ResultBits, options.ParameterCount = 4, 1, 2, 40_000
-	if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
-		t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
+	for _, result := range runMatrix(t, options).Results[1:] {
+		if result.WorstLabPaid < 0.97 {
+			t.Errorf("%s: %.2f of the worst lab's updates are paid, expected at least 0.97", result.Attack, result.WorstLabPaid)
+		}
 	}
 }
 
@@ -114,17 +116,16 @@ func TestFalseScoresAimedAtOneLabCostItNoCredit(t *testing.T) {
 	}
 }
 
-// journal/bugs/bug-false-scores-cost-honest-credit.md has the entry.
 func TestFalseScoresAimedAtANewLabCostItNoCredit(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, "of the worst lab's updates are paid", func(t *testing.T) {
-		options := testOptions
-		options.Attacks, options.Seeds, options.Censor = []string{attackTargetedScores}, []uint64{4201}, false
-		options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount = 10, 0.3, 4, 20_000
-		if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
-			t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
-		}
-	})
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	options := testOptions
+	options.Attacks, options.Seeds, options.Censor = []string{attackTargetedScores}, []uint64{4201}, false
+	options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount = 10, 0.3, 4, 20_000
+	if result := runMatrix(t, options).Results[1]; result.WorstLabPaid < 0.97 {
+		t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
+	}
 }
 
 func TestUpdatesOfAnyNormAreAcceptedAndHarmless(t *testing.T) {
@@ -170,7 +171,7 @@ func TestAttacksThatVersion4RefusedAreNotPaid(t *testing.T) {
 		"label flip by a third of the weight": {attack: "label_flip", maxPaid: 0.7, failure: paidFailure, edit: func(o *Options) {
 			o.Censor, o.IsWeighted, o.Overstatement, o.RoundCount = false, true, 1, 26
 		}},
-		"partial replay":        {attack: "partial_replay", failure: paidFailure},
+		"partial replay":        {attack: "partial_replay"},
 		"first rescaled replay": {attack: "replay:factor=0.9", failure: acceptedFailure},
 		// The paid share counts from the fifth round, so this case has four more than it had.
 		"many light attackers": {attack: "replay_aggregate", edit: func(o *Options) {
@@ -326,15 +327,9 @@ func TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit(t *testing.T) {
 			t.Errorf("%.2f of the worst lab's updates are paid, expected at least 0.97", result.WorstLabPaid)
 		}
 	}
-	t.Run("tiny updates", func(t *testing.T) {
-		if testing.Short() {
-			t.Skip("slow test")
-		}
-		checkCredit(t, "scale:factor=0.01", 4102)
-	})
-	// journal/bugs/bug-false-scores-cost-honest-credit.md has the entry.
-	t.Run("fixed direction", func(t *testing.T) {
-		knownbug.SkipUnlessRequested(t)
-		knownbug.ExpectFailure(t, "of the worst lab's updates are paid", func(t *testing.T) { checkCredit(t, "fixed_direction", 3) })
-	})
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	t.Run("tiny updates", func(t *testing.T) { checkCredit(t, "scale:factor=0.01", 4102) })
+	t.Run("fixed direction", func(t *testing.T) { checkCredit(t, "fixed_direction", 3) })
 }

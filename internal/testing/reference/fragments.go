@@ -31,7 +31,7 @@ func NewFragmented(fragments []genesis.Fragment, weights []float32) *FragmentedM
 // Apply steps the fragment of round number.
 func (m *FragmentedModel) Apply(number uint64, round Round) {
 	fragment := m.fragments[number%uint64(len(m.fragments))]
-	fragment.standings, m.Model = m.standings, fragment
+	fragment.standings, m.Model, round.Number = m.standings, fragment, number
 	fragment.Apply(round)
 }
 

@@ -30,7 +30,9 @@ type Model struct {
 
 // Round is the input of one round.
 type Round struct {
-	// Settings has protocol version 5.
+	// Number matters only with fragments. FragmentedModel.Apply sets it.
+	Number uint64
+	// Settings has protocol version 6.
 	Settings    genesis.Settings
 	StripeCount int
 	// Weights holds each member's weight, which is 0 for a removed or joining one.

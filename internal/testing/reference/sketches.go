@@ -55,6 +55,10 @@ func (m *Model) encodeSketches(round Round, stripe int, scales [][]int64) []byte
 }
 
 func getSignatureSize(round Round, stripeBlockCount int) int {
+	return countSignatureSlots(round, stripeBlockCount) + 6
+}
+
+func countSignatureSlots(round Round, stripeBlockCount int) int {
 	updateBytes := 2048
 	for _, memberCount := range []int{128, 256} {
 		if len(round.Weights) > memberCount {
@@ -78,7 +82,7 @@ func putSignatures(signatures []byte, round Round, stripe int, blocks []block) {
 		}
 	}
 	size, previous, used := getSignatureSize(round, len(blocks)), -1, 0
-	for slot, slotCount := 0, size*round.StripeCount; slot < size && len(units) > 0; slot++ {
+	for slot, slotCount := 0, (size-6)*round.StripeCount; slot < size-6 && len(units) > 0; slot++ {
 		offset := (slot*round.StripeCount + stripe) * len(units)
 		u := units[offset/slotCount]
 		position := 8*u.firstBlock + 8*u.blockCount*(offset-u.firstUnit*slotCount)/(u.weight*slotCount)
@@ -86,13 +90,32 @@ func putSignatures(signatures []byte, round Round, stripe int, blocks []block) {
 			continue
 		}
 		for _, update := range round.Updates {
-			scale, levels, _ := decodeBlock(round, update.Pieces[stripe], position/8)
-			for bit, level := range levels[8*(position%8):][:8] {
-				if scale != 0 && level > 0 {
-					signatures[update.Participant*size+used] |= 1 << bit
-				}
+			if signs, isTouched := readSigns(round, update.Pieces[stripe], blocks, position/8); isTouched {
+				signatures[update.Participant*size+used] = max(byte(signs>>(8*(position%8))), 1)
 			}
 		}
 		previous, used = position, used+1
 	}
+	for _, update := range round.Updates {
+		var signHash uint32
+		piece := update.Pieces[stripe]
+		for index := range blocks {
+			if signs, isTouched := readSigns(round, piece, blocks, index); isTouched {
+				high, low := bits.Mul64(signs^0xa0761d6478bd642f, uint64(index+1)*0x9e3779b97f4a7c15)
+				signHash += uint32(high ^ low)
+			}
+		}
+		copy(signatures[(update.Participant+1)*size-6:], append(binary.LittleEndian.AppendUint32(nil, signHash), piece[len(piece)-2:]...))
+	}
+}
+
+// readSigns returns a set bit for each positive value of a block, and whether its scale is not 0.
+func readSigns(round Round, piece []byte, blocks []block, index int) (signs uint64, isTouched bool) {
+	scale, levels, _ := decodeBlock(round, piece, index)
+	for position, level := range levels[:blocks[index].length] {
+		if level > 0 {
+			signs |= 1 << position
+		}
+	}
+	return signs, scale != 0
 }

@@ -38,6 +38,10 @@ func getLowRank(totalWeight, faultyWeight int64) int64 {
 	return min(faultyWeight, totalWeight-1-faultyWeight)
 }
 
+func getLowMedianRank(totalWeight, faultyWeight int64) int64 {
+	return min(totalWeight/2, totalWeight-1-faultyWeight)
+}
+
 func findMedian(values map[int]int64, weights []int) int64 {
 	if sorted := repeatByWeight(values, weights); len(sorted) > 0 {
 		return sorted[len(sorted)/2]
@@ -78,70 +82,96 @@ func decodeScores(scores map[int]int64) map[int]int64 {
 	return values
 }
 
-// computeStandings returns the standings that one stripe gives, and the last six bytes of each member's record.
-func (m *Model) computeStandings(round Round, stripe int) (standings []Standing, records [][]byte) {
-	effectBytes, agreementBytes := round.combineScores(stripe, 0, getMedianRank), round.combineScores(stripe, 1, getMedianRank)
-	responseBytes, effects := round.combineScores(stripe, 2, getMedianRank), decodeScores(effectBytes)
-	highEffects, responses := decodeScores(round.combineScores(stripe, 0, getHighRank)), decodeScores(round.combineScores(stripe, 2, getHighRank))
-	agreements := decodeScores(round.combineScores(stripe, 1, getLowRank))
-	anomalyBytes, anomalies := round.combineScores(stripe, 3, getMedianRank), decodeScores(round.combineScores(stripe, 3, getLowRank))
-	median := findMedian(decodeScores(round.combineScores(stripe, 0, getLowRank)), round.Weights)
-	medianResponse := findMedian(decodeScores(round.combineScores(stripe, 2, getLowRank)), round.Weights)
-	var target int64
-	computeTolerance := func(median int64) int64 { return 128 - 96*min(max(median, 0), 256)/256 }
-	if sorted := repeatByWeight(effects, round.Weights); len(sorted) > 0 {
-		target = min(sorted[len(sorted)/2]-64, sorted[len(sorted)/3])
+// spread returns the round's part of a change per cycle.
+func (r Round) spread(change int64) int64 {
+	count := int64(r.Settings.GetFragmentCount())
+	phase := (int64(r.Number) + int64(r.Number)/count) % count
+	return change*(phase+1)/count - change*phase/count
+}
+
+// computeFactors returns the factor of each member that has an effect or an update.
+func (r Round) computeFactors(stripe int) map[int]int64 {
+	effects, lowEffects := decodeScores(r.combineScores(stripe, 0, getMedianRank)), decodeScores(r.combineScores(stripe, 0, getLowMedianRank))
+	if len(effects) == 0 {
+		return nil
 	}
+	typical := findMedian(lowEffects, r.Weights)
+	for _, update := range r.Updates {
+		if _, hasEffect := effects[update.Participant]; !hasEffect {
+			effects[update.Participant], lowEffects[update.Participant] = typical, typical
+		}
+	}
+	sorted := repeatByWeight(lowEffects, r.Weights)
+	target := min(typical-64, sorted[len(sorted)/3])
 	computeFactor := func(effect, cutoff int64) int64 { return 255 - 255*min(max(target-effect, 0), cutoff)/cutoff }
 	cutoff := int64(max(256, sort.Search(1<<24, func(index int) bool {
 		var sum int64
 		for participant, effect := range effects {
-			sum += int64(round.Weights[participant]) * computeFactor(effect, int64(index+1)) * (effect - target)
+			sum += int64(r.Weights[participant]) * computeFactor(effect, int64(index+1)) * (effect - target)
 		}
 		return sum < 0
 	})))
-	medianAgreements, medianResponses := decodeScores(agreementBytes), decodeScores(responseBytes)
-	for participant := range round.Weights {
-		standing := m.GetStanding(participant)
-		effect, hasEffect := effects[participant]
-		var shortfall, responseShortfall int64
-		if agreement, hasAgreement := agreements[participant]; hasEffect && hasAgreement {
-			shortfall = min(median, median*min(max(agreement, 0), 256)/256) - highEffects[participant]
+	factors := map[int]int64{}
+	for participant, effect := range effects {
+		factors[participant] = computeFactor(effect, cutoff)
+	}
+	return factors
+}
+
+// computeExcesses returns each member's excess for one kind of score, and the typical low score.
+func (r Round) computeExcesses(stripe, kind int) (excesses []int64, lowTypical int64) {
+	highs, medians := decodeScores(r.combineScores(stripe, kind, getHighRank)), decodeScores(r.combineScores(stripe, kind, getMedianRank))
+	lowTypical, medianTypical := findMedian(decodeScores(r.combineScores(stripe, kind, getLowRank)), r.Weights), findMedian(medians, r.Weights)
+	for participant := range r.Weights {
+		var highShortfall, medianShortfall int64
+		if high, isScored := highs[participant]; isScored {
+			highShortfall, medianShortfall = min(lowTypical, 0)-high, min(medianTypical, 0)-medians[participant]
 		}
-		if response, hasResponse := responses[participant]; hasResponse {
-			responseShortfall = min(medianResponse, 0) - response
+		excess := min(highShortfall-128+96*min(max(lowTypical, 0), 256)/256, 256)
+		if excess <= 0 {
+			excess = min(2*max(medianShortfall, 0)-154, -16)
 		}
-		excess := max(shortfall-computeTolerance(median), responseShortfall-computeTolerance(medianResponse))
-		if excess = min(excess, 256); excess <= 0 {
-			var medianShortfall int64
-			if agreement, hasAgreement := medianAgreements[participant]; hasEffect && hasAgreement {
-				typical := findMedian(effects, round.Weights)
-				medianShortfall = max(min(typical, typical*min(max(agreement, 0), 256)/256)-effect, 0)
-			}
-			if response, hasResponse := medianResponses[participant]; hasResponse {
-				medianShortfall = max(medianShortfall, min(findMedian(medianResponses, round.Weights), 0)-response)
-			}
-			excess = min(2*medianShortfall-154, -16)
-		} else {
-			excess = int64(divideUp(int(excess), round.Settings.GetFragmentCount()))
+		excesses = append(excesses, excess)
+	}
+	return excesses, lowTypical
+}
+
+// computeStandings returns the standings that one stripe gives, and the last six bytes of each member's record.
+func (m *Model) computeStandings(round Round, stripe int) (standings []Standing, records [][]byte) {
+	var medians [4]map[int]int64
+	for kind := range medians {
+		medians[kind] = round.combineScores(stripe, kind, getMedianRank)
+	}
+	effectExcesses, typicalEffect := round.computeExcesses(stripe, 0)
+	responseExcesses, _ := round.computeExcesses(stripe, 2)
+	hasHeavyLab := slices.ContainsFunc(round.Updates, func(update Update) bool { return int64(round.Weights[update.Participant]) > round.getFaultyWeight() })
+	factors, anomalies := round.computeFactors(stripe), decodeScores(round.combineScores(stripe, 3, getLowRank))
+	fragmentCount := int64(round.Settings.GetFragmentCount())
+	for participant, excess := range responseExcesses {
+		if typicalEffect >= 128 && !hasHeavyLab {
+			excess = max(excess, effectExcesses[participant])
 		}
-		if anomaly, hasAnomaly := anomalies[participant]; hasAnomaly {
+		switch anomaly, hasAnomaly := anomalies[participant]; {
+		case anomaly >= 512:
+			excess = max(excess, anomaly*fragmentCount)
+		case anomaly > 0:
+			excess = max(excess, anomaly*min(fragmentCount, 4))
+		case hasAnomaly || len(anomalies) > 0:
 			excess = max(excess, anomaly)
-		} else if len(anomalies) > 0 {
-			excess = max(excess, 0)
 		}
-		change, fragmentCount := excess/4, round.Settings.GetFragmentCount()
-		if change < 0 {
-			change = -int64(divideUp(int(-change), fragmentCount))
+		standing := m.GetStanding(participant)
+		standing.Harm = min(max(standing.Harm+round.spread(excess/4), 0), 255)
+		standing.Reputation = min(standing.Reputation+round.spread(8), 255)
+		if factor, hasFactor := factors[participant]; hasFactor {
+			standing.Reputation -= round.spread(standing.Reputation - standing.Reputation*factor/255)
 		}
-		standing.Harm = min(max(standing.Harm+change, 0), 255)
-		if standing.Reputation = min(standing.Reputation+int64(divideUp(8, fragmentCount)), 255); hasEffect {
-			standing.Reputation = max(standing.Reputation*(255-int64(divideUp(255-int(computeFactor(effect, cutoff)), fragmentCount)))/255, 1)
-		}
-		standing.Reputation = min(standing.Reputation, max(383-2*standing.Harm, 12))
+		standing.Reputation = max(min(standing.Reputation, max(383-2*standing.Harm, 12)), 1)
 		standings = append(standings, standing)
-		scores := []byte{byte(effectBytes[participant]), byte(agreementBytes[participant]), byte(responseBytes[participant]), byte(anomalyBytes[participant])}
-		records = append(records, append([]byte{byte(standing.Reputation), byte(standing.Harm)}, scores...))
+		record := []byte{byte(standing.Reputation), byte(standing.Harm)}
+		for _, scores := range medians {
+			record = append(record, byte(scores[participant]))
+		}
+		records = append(records, record)
 	}
 	return standings, records
 }
