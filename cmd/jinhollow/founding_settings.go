@@ -72,7 +72,8 @@ func newFoundingSettings(members []genesis.Member, fragmentCount int) genesis.Se
 	settings := genesis.DefaultSettings()
 	settings.OuterRate = chooseOuterRate(listWeights(members))
 	if fragmentCount > 1 {
-		settings.FragmentCount, settings.UpdateBits, settings.ResultBits = fragmentCount, 1, 2
+		// A result of 2 bits would round away the share of a light lab (journal/bugs/bug-narrow-result-drops-light-labs.md).
+		settings.FragmentCount, settings.UpdateBits = fragmentCount, 1
 		settings.OuterMomentum = fragmentOuterMomentum
 		// Bans and the warm-up last as many cycles, and a cycle's seeds together are as safe as one seed of an unsplit model.
 		settings.BanRounds *= uint64(fragmentCount)

@@ -18,16 +18,16 @@ func TestFoundingSettingsFollowTheModelAndTheLinks(t *testing.T) {
 		{40e6, 0, 600, 600, 0, nil, "1 fragments, 3 and 4 bits, 2m0s"},
 		{40e6, 0, 600, 45, 0, nil, "1 fragments, 3 and 4 bits, 2m0s"},
 		{40e6, 0, 8, 4, 0, map[string]any{"link_mbit": 5}, "1 fragments, 3 and 4 bits, 8m0s"},
-		{40e6, 0, 8, 4, 0, map[string]any{"fragment_count": 4, "result_bits": 4}, "4 fragments, 1 and 4 bits, 2m0s"},
+		{40e6, 0, 8, 4, 0, map[string]any{"fragment_count": 4, "result_bits": 2}, "4 fragments, 1 and 2 bits, 2m0s"},
 		{400e6, 0, 8, 4, 0, nil, "1 fragments, 3 and 4 bits, 2m0s"},
-		{400e6, 0, 8, 4, 20, nil, "2 fragments, 1 and 2 bits, 2m0s"},
-		{1e9, 0, 600, 600, 0, nil, "8 fragments, 1 and 2 bits, 3m0s"},
-		{1e9, 0, 600, 600, 0, map[string]any{"round_period": "30s"}, "8 fragments, 1 and 2 bits, 30s"},
-		{8e9, 0, 80, 16, 110, map[string]any{"link_mbit": 10000}, "8 fragments, 1 and 2 bits, 3m0s"},
+		{400e6, 0, 8, 4, 20, nil, "2 fragments, 1 and 4 bits, 3m0s"},
+		{1e9, 0, 600, 600, 0, nil, "8 fragments, 1 and 4 bits, 3m0s"},
+		{1e9, 0, 600, 600, 0, map[string]any{"round_period": "30s"}, "8 fragments, 1 and 4 bits, 30s"},
+		{8e9, 0, 80, 16, 110, map[string]any{"link_mbit": 10000}, "8 fragments, 1 and 4 bits, 4m0s"},
 		{8e9, 0, 8, 4, 0, map[string]any{"fragment_count": 1}, "1 fragments, 3 and 4 bits, 19m0s"},
 		{20e6, 1e9, 8, 4, 0, nil, "1 fragments, 3 and 4 bits, 2m0s"},
-		{14e9, 0, 20, 7, 0, nil, "16 fragments, 1 and 2 bits, 2m0s"},
-		{72.7e9, 0, 20, 7, 0, nil, "64 fragments, 1 and 2 bits, 2m0s"},
+		{14e9, 0, 20, 7, 0, nil, "16 fragments, 1 and 4 bits, 2m0s"},
+		{72.7e9, 0, 20, 7, 0, nil, "64 fragments, 1 and 4 bits, 3m0s"},
 	} {
 		members := testnetwork.New(test.labCount, test.fullNodeCount).Config.Members
 		members[len(members)-1].CapacityMbit = test.lightMbit

@@ -96,7 +96,7 @@ func TestStandingIsCertifiedShownAndKept(t *testing.T) {
 			t.Errorf("after a rollback and a restart the standing is %+v, expected %+v", actual, standing)
 		}
 		w.RunRound(7)
-		if actual := getStanding(w.Labs[1], 7); actual.Reputation != standing.Reputation || actual.Harm != standing.Harm-38 || actual.IsPaid() {
+		if actual := getStanding(w.Labs[1], 7); actual.Reputation != standing.Reputation+8 || actual.Harm != standing.Harm-38 || actual.IsPaid() {
 			t.Errorf("after a round without scores the standing is %+v, expected one round of recovery from %+v", actual, standing)
 		}
 	})

@@ -116,7 +116,7 @@ func (n *Node) readSignatures(round uint64) (rounds []model.Signatures) {
 func (n *Node) addMissingScores(round uint64, pieces [][]byte) bool {
 	config := n.chain.GetHead().GetConfig(round)
 	layout, cycle := availability.GetCodecLayout(config, round), uint64(config.Settings.GetFragmentCount())
-	if round <= cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
+	if round <= 2*cycle || layout.ScoredCount == 0 || layout.ReadTrailer(pieces[0]).HasScores() {
 		return false
 	}
 	scores := n.getAnomalies(round - cycle).GetScores()

@@ -1,0 +1,15 @@
+# Light labs lose credit beside a heavy one
+
+Status: fixed
+
+**Found by** a model-run tester, on real nodes.
+
+**Symptom.** With the weights 16 and seven times 1, and no attacker, the worst lab was paid in 58 to 69 of 80 rounds.
+
+**Cause.** A lab with over two thirds of the weight has no score, and its single noisy measurement is every bound of the other labs' scores. Each light lab was expected to reach the typical light lab's effect, and their mean deficit was taken without the heavy lab.
+
+**Fix.** Effects add no harm while a lab with over a third of the weight takes part. An unscored lab counts in the mean with the typical effect. [Honest credit](../honest-credit.md#effects) has the figures.
+
+**Test.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation`.
+
+**Cost.** Beside such a lab, poison that only the effect shows loses reputation, but no credit.

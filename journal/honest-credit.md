@@ -1,0 +1,9 @@
+# Honest credit
+
+The scores of protocol version 6.
+
+## Effects
+
+## Signatures
+
+## Repetitions
