@@ -84,6 +84,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
 | [reuse-and-inversion](reuse-and-inversion.md) | Reuse and inversion |
 | [allowances](allowances.md) | Allowances for other data |
+| [honest-credit](honest-credit.md) | Honest credit before catching a cheater |
 
 ## Large models
 
