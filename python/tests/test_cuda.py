@@ -15,6 +15,7 @@ import jinhollow
 from jinhollow.copies import HostBuffer
 from jinhollow.declarations import Kind, TensorSpec
 from jinhollow.fragments import Piece
+from jinhollow.tensors import locate_shard
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
 STEP_COUNT = 20
@@ -196,9 +197,8 @@ def test_load_and_snapshot_need_little_gpu_memory(start_network: StartNetwork) -
 
 def test_snapshot_is_copied_asynchronously_into_pinned_memory() -> None:
     values = torch.randn(1 << 24, device="cuda")
-    piece = Piece(
-        "key", TensorSpec(values.shape, values.dtype, Kind.TRAINED), [0], len(values), 0, lambda: (slice(None),) * 2
-    )
+    spec = TensorSpec(values.shape, values.dtype, Kind.TRAINED)
+    piece = Piece("key", spec, locate_shard(values)[1], [0], len(values), 0, lambda: (slice(None),) * 2)
     snapshot = HostBuffer(values.nbytes, is_pinned=True)
     torch.cuda._sleep(1 << 31)  # About a second, during which the copy must return.
     sleep_end = torch.cuda.current_stream().record_event()

@@ -22,6 +22,7 @@ from pretrained import compute_language_loss, create_language_model, export_dire
 from ranks import start_ranks
 from regression import INITIAL, Job, evaluate_round
 from support import STEP_COUNT, TIMEOUT_SECONDS, TOKENS, StartNetwork, Trainer, flatten_weights, run_labs, start_thread
+from test_exact_updates import check_stack
 from test_stacks import RANK_COUNT, SCRIPT_DIRECTORY
 from torch import nn
 
@@ -116,6 +117,13 @@ def test_deepspeed_steps_from_each_certified_model(start_network: StartNetwork, 
     for weights, distances in results:
         assert torch.equal(weights, flatten_weights(client.get_weights(3)).bfloat16().float())
         assert len(distances) == 3 * (STEP_COUNT - 1) and 0 < min(distances) <= max(distances) < 0.009
+
+
+@require_package("deepspeed")
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("stage", ["0", "1", "2", "3", "3 with a secondary partition"])
+def test_deepspeed_is_exact(start_network: StartNetwork, tmp_path: Path, stage: str, dtype: torch.dtype) -> None:
+    check_stack(start_network, tmp_path, f"deepspeed {stage}", dtype, 2)
 
 
 def create_titan_model_config(parallelism: Any) -> Any:

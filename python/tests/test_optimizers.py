@@ -144,7 +144,8 @@ def test_step_of_wrapper_ends_when_wrapper_returns() -> None:
 def test_only_training_passes_far_beyond_those_of_step_count_as_skipped_steps() -> None:
     model, steps = nn.Linear(2, 2), []
     optimizer = torch.optim.SGD(model.parameters())
-    Optimizers(model, optimizer).register_hooks(lambda: None, steps.append)
+    (optimizers := Optimizers(model, optimizer)).register_hooks(lambda: None, steps.append)
+    optimizers.is_stalled = lambda: bool(steps)  # The first step ends in time.
 
     def run_passes(module: nn.Module, pass_count: int) -> None:
         for _ in range(pass_count):

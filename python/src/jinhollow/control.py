@@ -119,6 +119,12 @@ class ControlGroup:
         """Return the largest `value` of any rank."""
         return self.find_maxima([value])[0]
 
+    def reduce_maxima(self, values: torch.Tensor) -> torch.Tensor:
+        """Replace each element of a tensor on the host by the largest of any rank, and return the tensor."""
+        if self.is_connected:
+            _wait_for_work(self._backend.allreduce([values], distributed.ReduceOp.MAX))
+        return values
+
     def compute_sums(self, values: list[float]) -> list[float]:
         """Return the sum over the ranks of each element."""
         message = torch.tensor(values, dtype=torch.float64, device="cpu")

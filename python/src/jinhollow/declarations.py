@@ -81,6 +81,8 @@ class TensorSpec(NamedTuple):
     shape: torch.Size
     dtype: torch.dtype
     kind: Kind
+    has_master: bool = False
+    """Whether `dtype` is narrower than float32, and the optimizer may keep the further digits."""
 
 
 @dataclass

@@ -1,11 +1,11 @@
 """Moves values between a module and this rank's copies of the certified weights and of the snapshot."""
 
-import functools
 import math
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import torch
@@ -22,6 +22,7 @@ from jinhollow.messages import Round
 from jinhollow.monitor import Checksums, WeightMonitor
 from jinhollow.optimizers import Optimizers
 from jinhollow.replicas import Replicas
+from jinhollow.replication import ReplicaCheck, check_experts
 from jinhollow.reporter import logger
 from jinhollow.tensors import (
     Tensors,
@@ -70,6 +71,8 @@ class _Write(NamedTuple):
     piece: Piece
     source: Copy
     origin: Copy | None = None
+    base: Copy | None = None
+    previous_base: Copy | None = None
 
 
 @dataclass
@@ -112,12 +115,24 @@ class WeightExchange:
         self.tensors = declared
         declaration = merge_declarations(manifest, self._control.gather_objects(declared.declaration), options.local)
         trained = declared.list_trained_parameters()
-        self._masters = MasterWeights(trained, optimizers.members, options.master_weights)
-        self._masters.pair_offloaded(optimizers.list_tensors())
-        self._control.call_deferred(self._masters.examine_state)
+        others = {key: one for key, one in (declared.shared | declared.local).items() if not one.is_buffer}
+        parameters = trained | declared.get_tensors(others)
+        self._control.call_deferred(check_experts, declared.get_tensors(declared.shared | declared.frozen))
+        masters = self._control.call_deferred(MasterWeights, parameters, optimizers.members, options.master_weights)
+        self._control.raise_deferred_error()
+        assert masters
+        self._masters = masters
+        masters.pair_offloaded(optimizers.list_tensors())
         self._check_module()
+        if self._control.find_maximum(masters.may_exist):
+            for key, spec in declaration.specs.items():
+                declaration.specs[key] = spec._replace(
+                    has_master=spec.kind == Kind.TRAINED and spec.dtype.itemsize == 2
+                )
+        # The pieces with spec.has_master that lack master weights so far. Their training starts from the rounded base.
+        self._rounded_pieces: set[Piece] = set()
         tensors = declared.get_tensors(declared.shared | declared.frozen)
-        replicas.exchange_layouts({key: tensors[key] for key in declared.declaration.specs})
+        replicas.exchange_layouts({key: tensors[key] for key in declared.declaration.specs}, masters.partitions)
         self.fragments = [
             Fragment(declaration, replicas.holders, read_rows(entries), (Kind.TRAINED, Kind.AVERAGED))
             for entries in network["fragments"]
@@ -130,12 +145,15 @@ class WeightExchange:
         self._job, self._load_number = _Job(), 0
         self._local_tensors = LocalTensors(declared.local, self._control)
         self._monitor = WeightMonitor(trained)
+        keys = [key for key, spec in declaration.specs.items() if spec.kind == Kind.TRAINED]
+        self._replica_check = ReplicaCheck(list(filter(replicas.is_replicated, keys)), trained, self._control)
         self._loaded_checksums: Checksums | None = None
         self._has_diverged = False  # since the last load
         self._edit_depth = 0
-        self._step_time, self._stall_seconds = time.monotonic(), network["round_period_seconds"] / 2
+        self._stall_seconds = network["round_period_seconds"] / 2
+        self._step_time: float | None = None
         self._stall_time = math.inf  # of the first forward pass that counted as a skipped step
-        optimizers.is_stalled = functools.partial(self._is_stalled, trained)
+        optimizers.is_stalled = partial(self._is_stalled, trained)
         self.transfers = Transfers([*self.fragments, self._frozen_fragment], self._control, self._snapshot)
 
     @property
@@ -145,7 +163,7 @@ class WeightExchange:
 
     def register_hooks(self) -> list[RemovableHandle]:
         mode_hooks = self._optimizers.register_mode_hooks(self._record_start, self._monitor.record_end)
-        return mode_hooks + self._local_tensors.register_hooks()
+        return mode_hooks + self._masters.register_hooks() + self._local_tensors.register_hooks()
 
     def begin_step(self) -> None:
         self._replicas.check_even_inputs()
@@ -156,7 +174,17 @@ class WeightExchange:
         if step_count != 0:
             self._step_time, self._stall_time = time.monotonic(), math.inf
         self._monitor.record_end()
-        self._report_faults(must_wait=False, error=self._check_master_weights(is_last=step_count is not None))
+        try:
+            if step_count:
+                self._replica_check.check_step()
+            is_stale, error = self._check_master_weights(is_last=step_count is not None), None
+        except UnsupportedError as raised:
+            is_stale, error = False, raised
+        self._report_faults(must_wait=False, is_stale=is_stale, error=error)
+
+    def detect_graph(self) -> None:
+        """Call it before end_step for a step that has run no hook. One that has changed the weights is a graph's."""
+        self._optimizers.is_in_graph = self._optimizers.is_in_graph or self._monitor.has_changed()
 
     def check_weights(self) -> None:
         """Call it before a snapshot or a load if the program's code has run since end_step."""
@@ -169,6 +197,7 @@ class WeightExchange:
         """Accept the changes of the block, also if it raises. It is not a collective operation."""
         self._replicas.reshard()
         self._record_start()
+        self._masters.begin_edit()
         self._edit_depth += 1
         try:
             with torch.no_grad():
@@ -176,6 +205,8 @@ class WeightExchange:
         finally:
             self._record_start()
             self._edit_depth -= 1
+            if self._edit_depth:
+                self._masters.begin_edit()
 
     def take_snapshot(self, round_number: int) -> bool:
         """Copy a round's fragment to the snapshot, and report whether a parameter differs from its base."""
@@ -184,13 +215,12 @@ class WeightExchange:
         index, shards = round_number % len(self.fragments), self._get_shards()
 
         def copy_fragment() -> bool:
-            pieces = (piece for piece in self._list_own_pieces(index) if piece.spec.kind == Kind.TRAINED)
-            entries = ((piece, piece.read_shard(shards[piece.key])) for piece in pieces)
-            has_changed = any(
-                not values.to(piece.dtype).equal(self._bases[index].read_piece(piece, values.device))
-                for piece, values in entries
-            )
-            self._save_fragment(index, shards, self._snapshot)
+            base, has_changed = self._bases[index], False
+            for piece in self._list_own_pieces(index):
+                values = self._read_piece(piece, self._replicas.select_shard(piece, shards), base)
+                if not has_changed and piece.spec.kind == Kind.TRAINED:
+                    has_changed = not values.to(piece.dtype).equal(base.read_piece(piece, values.device))
+                self._snapshot.write_piece(piece, values)
             self.transfers.snapshot_round = round_number
             return has_changed
 
@@ -227,6 +257,7 @@ class WeightExchange:
         yield
         self._loaded_checksums = self._monitor.extend_checksums(self._get_shared_tensors())
         self._monitor.record_load(earlier_sample)
+        self._replica_check.record_load()
         key = None if is_replaced else self._loaded_checksums.find_nonfinite_key()
         self._share_fault(key and f"tensor {key!r} is not finite")
 
@@ -239,8 +270,9 @@ class WeightExchange:
         def save_fragments(shards: Tensors) -> Callable[[], None]:
             for index in indexes:
                 saved[index] = self._snapshot if index == indexes[0] else HostFile()
-                self._save_fragment(index, shards, saved[index])
-            pieces = (piece for index in indexes for piece in self.fragments[index].pieces)
+                for piece in self._list_own_pieces(index):
+                    saved[index].write_piece(piece, piece.read_shard(self._replicas.select_shard(piece, shards)))
+            pieces = (piece for fragment in self.fragments for piece in fragment.pieces)
             return self._masters.save_pieces(piece for piece in pieces if self._control.rank in piece.ranks)
 
         restore_masters = self._control.call_deferred(save_fragments, self._get_shards())
@@ -277,15 +309,17 @@ class WeightExchange:
                 watcher.record_progress()
                 yield piece
 
-    def _save_fragment(self, index: int, shards: Tensors, target: Copy) -> None:
-        for piece in self._list_own_pieces(index):
-            target.write_piece(piece, piece.read_shard(shards[piece.key]))
+    def _lacks_master(self, piece: Piece) -> bool:
+        return piece.spec.has_master and self._masters.find_master(piece) is None
 
-    def _copy_to_masters(self, pieces: Iterable[Piece] | None = None, *, is_temporary: bool = False) -> None:
-        pieces = (piece for fragment in self.fragments for piece in fragment.pieces) if pieces is None else pieces
-        self._masters.copy_pieces((one for one in pieces if self._control.rank in one.ranks), is_temporary=is_temporary)
+    def _read_piece(self, piece: Piece, shard: torch.Tensor, base: Copy) -> torch.Tensor:
+        """Return `base` plus the training since its load. The result may be a view of `shard`."""
+        values = self._masters.read_piece(piece, shard)
+        return values + _compute_rounding_error(piece, base, shard.device) if piece in self._rounded_pieces else values
 
     def _is_stalled(self, trained: Tensors) -> bool:
+        if self._step_time is None:  # The first step has longer, since it may include a compilation.
+            self._step_time = time.monotonic() + self._stall_seconds
         is_overdue = time.monotonic() - self._step_time > self._stall_seconds
         is_stalled = is_overdue or not all(map(is_finite, trained.values()))
         if self._replicas.is_complete:  # Replicas may make different numbers of forward passes.
@@ -302,13 +336,17 @@ class WeightExchange:
 
     def _record_start(self) -> None:
         undo_rescaling(self._rescaling_modules)
+        self._masters.replace_loaded_copies()
         if self._edit_depth:
-            self._copy_to_masters()
+            self._masters.accept_edits()
+            self._masters.drop_caches(self._replicas.model)
             self._monitor.record_end()
         else:
             self._monitor.record_start()
 
-    def _report_faults(self, *, must_wait: bool, is_replaced: bool = False, error: Exception | None = None) -> None:
+    def _report_faults(
+        self, *, must_wait: bool, is_replaced: bool = False, is_stale: bool = False, error: Exception | None = None
+    ) -> None:
         """Act on the monitor's results. With `is_replaced`, values that are not finite are about to be overwritten."""
         changed_key, nonfinite_key = self._monitor.take_faults(must_wait=must_wait)
         if changed_key:
@@ -318,12 +356,16 @@ class WeightExchange:
             )
         self._has_diverged |= bool(nonfinite_key)
         cause = None if is_replaced or not nonfinite_key else f"tensor {nonfinite_key!r} is not finite"
-        self._share_fault(cause, error)
+        self._share_fault(cause, error, is_stale=is_stale)
 
-    def _share_fault(self, cause: str | None, error: Exception | None = None) -> None:
+    def _share_fault(self, cause: str | None, error: Exception | None = None, *, is_stale: bool = False) -> None:
         """Call on_fault on every rank if any passes an argument, and then raise `error` there."""
         rank = self._control.rank
-        failed_rank, diverged_rank = self._control.find_maxima([rank if error else -1, rank if cause else -1])
+        failed_rank, diverged_rank, has_stale_rank = self._control.find_maxima(
+            [rank if error else -1, rank if cause else -1, is_stale]
+        )
+        if has_stale_rank:
+            self._on_fault("the optimizer has stepped from the master weights of its checkpoint")
         if diverged_rank >= 0:
             self._has_diverged = True
             self._on_fault(str(self._control.broadcast_object(cause, diverged_rank)))
@@ -333,17 +375,15 @@ class WeightExchange:
             self._check_module()  # Its error is the more precise one for a resized tensor.
             self._control.raise_on_all_ranks(error, failed_rank)
 
-    def _check_master_weights(self, *, is_last: bool) -> Exception | None:
-        try:
-            if self._monitor.follows_load:
-                self._masters.check_offloaded()
-            self._masters.examine_state()
-        except UnsupportedError as error:
-            return error
-        if key := self._monitor.find_undone_key(is_last=is_last):
+    def _check_master_weights(self, *, is_last: bool) -> bool:
+        """Return the result of MasterWeights.examine_state."""
+        if self._monitor.follows_load:
+            self._masters.check_offloaded()
+        is_stale = self._masters.examine_state()
+        if (key := self._monitor.find_undone_key(is_last=is_last)) and not is_stale:
             message = f"the optimizer's step replaced the loaded values of tensor {key!r} with its own copy"
-            return UnsupportedError(f"{message}; {MASTER_WEIGHTS_ADVICE}")
-        return None
+            raise UnsupportedError(f"{message}; {MASTER_WEIGHTS_ADVICE}")
+        return is_stale
 
     def _check_module(self, *further_checks: Callable[[], None]) -> None:
         """Raise on every rank if the module or the optimizer of any no longer matches the declarations."""
@@ -402,7 +442,10 @@ class WeightExchange:
             cause = "the update was refused or clipped to almost nothing" if was_refused else "a value was not finite"
             message = "round %d: reset the optimizer's state of %d parameters, because %s"
             logger.warning(message, round_number, reset_count, cause)
-            self._copy_to_masters()
+            pieces = (piece for index in range(len(self.fragments)) for piece in self._list_own_pieces(index))
+            self._rounded_pieces.update(filter(self._lacks_master, pieces))
+        if has_diverged or reset_count:  # The state may have held them, and local parameters may have been restored.
+            self._masters.accept_edits()
 
     def _plan_load(self, load: Load) -> None:
         bases, writes = list(map(self.transfers.get_file, load.base_numbers)), []
@@ -411,7 +454,9 @@ class WeightExchange:
             copy = self._backups[index] if source == Source.BACKUP else bases[index]
             origin: Copy | None = self._snapshot if source == Source.STEPS_SINCE_SNAPSHOT else None
             origin = self._bases[index] if source == Source.STEPS_SINCE_PREVIOUS_BASE else origin
-            writes += [_Write(piece, copy, origin) for piece in self.fragments[index].pieces if source != Source.OWN]
+            previous_base = self._bases[index] if origin else None
+            pieces = [] if source == Source.OWN else self.fragments[index].pieces
+            writes += [_Write(piece, copy, origin, bases[index], previous_base) for piece in pieces]
         self._job, self._bases, self._load_number = _Job(writes), bases, load.number
 
     def _run_job(self, job: _Job) -> None:
@@ -419,7 +464,7 @@ class WeightExchange:
             self._loaded_checksums = None
             try:
                 self._write_pieces(job)
-                self._copy_to_masters((write.piece for write in job.writes), is_temporary=job.is_temporary)
+                self._masters.drop_caches(self._replicas.model)
                 job.writes = ()
             finally:
                 self._monitor.record_end()
@@ -433,24 +478,45 @@ class WeightExchange:
             remove_internal_overlap(tensors[key])
         shards = self._get_shards()
 
-        def write_piece(index: int, piece: Piece, source: Copy, origin: Copy | None) -> None:
-            shard = shards[piece.key]
-            if origin and supports_arithmetic(shard) and job.result is None:
-                job.result = _rebase_piece(piece, shard, origin, source)
-            piece.write_shard(shard, source.read_piece(piece, shard.device) if job.result is None else job.result)
+        def read_values(piece: Piece) -> torch.Tensor:
+            shard = self._replicas.select_shard(piece, shards)
+            return piece.read_shard(shard) if job.is_temporary else self._masters.read_piece(piece, shard)
+
+        def write_values(piece: Piece, values: torch.Tensor) -> None:
+            shard = self._replicas.select_shard(piece, shards)
+            self._masters.write_piece(piece, shard, values, is_temporary=job.is_temporary)
+
+        def write_piece(index: int, write: _Write) -> None:
+            piece, shard = write.piece, shards[write.piece.key]
+            if write.origin and write.previous_base and supports_arithmetic(shard) and job.result is None:
+                values = self._read_piece(piece, self._replicas.select_shard(piece, shards), write.previous_base)
+                job.result = _rebase_piece(piece, values, write.origin, write.source)
+            error = None
+            if write.base and self._lacks_master(piece):
+                error = _compute_rounding_error(piece, write.base, shard.device)
+                self._rounded_pieces.add(piece)
+            elif write.base:
+                self._rounded_pieces.discard(piece)
+            values = write.source.read_piece(piece, shard.device) if job.result is None else job.result
+            write_values(piece, values if error is None else values - error)
             job.done_count, job.result = index + 1, None
 
         for index, write in enumerate(job.writes):
             watcher.record_progress()
-            if write.piece.ranks[0] == self._control.rank and index >= job.done_count:
-                self._control.call_deferred(write_piece, index, *write)
-            self._replicas.broadcast_piece(write.piece, shards.get(write.piece.key))
+            if (piece := write.piece).ranks[0] == self._control.rank and index >= job.done_count:
+                self._control.call_deferred(write_piece, index, write)
+            self._replicas.broadcast_piece(piece, partial(read_values, piece), partial(write_values, piece))
         self._control.raise_deferred_error()
 
 
-def _rebase_piece(piece: Piece, shard: torch.Tensor, origin: Copy, source: Copy) -> torch.Tensor:
-    values, result = piece.read_shard(shard), get_scratch("rebased", piece.element_count, piece.dtype, shard.device)
-    torch.sub(values, origin.read_piece(piece, shard.device), out=result)
-    result.add_(base := source.read_piece(piece, shard.device))
+def _compute_rounding_error(piece: Piece, base: Copy, device: torch.device) -> torch.Tensor:
+    values = base.read_piece(piece, device)
+    return values - values.to(piece.spec.dtype)
+
+
+def _rebase_piece(piece: Piece, values: torch.Tensor, origin: Copy, source: Copy) -> torch.Tensor:
+    result = get_scratch("rebased", piece.element_count, piece.dtype, values.device)
+    torch.sub(values, origin.read_piece(piece, values.device), out=result)
+    result.add_(base := source.read_piece(piece, values.device))
     # An averaged value stays between two valid ones, so that a running variance cannot become negative.
     return result.clamp(values.minimum(base), values.maximum(base)) if piece.spec.kind == Kind.AVERAGED else result

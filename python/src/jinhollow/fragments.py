@@ -34,6 +34,7 @@ Holders = Mapping[Box, Sequence[int]]
 class Piece:
     key: str
     spec: TensorSpec
+    box: Box
     ranks: Sequence[int]
     element_count: int
     offset: int
@@ -43,8 +44,9 @@ class Piece:
 
     @property
     def dtype(self) -> torch.dtype:
-        """That of its copies. A base is rounded as in the module, so that an update has no rounding error."""
-        return torch.float32 if self.spec.kind == Kind.AVERAGED and self.spec.dtype.itemsize < 4 else self.spec.dtype
+        """That of its copies. A base is rounded as the weights are, so that an update has no rounding error."""
+        is_widened = self.spec.has_master or self.spec.kind == Kind.AVERAGED
+        return torch.float32 if is_widened and self.spec.dtype.itemsize < 4 else self.spec.dtype
 
     @property
     def byte_range(self) -> slice:
@@ -131,7 +133,8 @@ class Fragment:
             for box, ranks in holders[part.key].items():
                 locate = partial(_locate_elements, elements, part, box)
                 if count := count_elements(torch.Size(), locate()[0]):
-                    piece = Piece(part.key, self._specs[part.key], ranks, count, self.byte_counts[ranks[0]], locate)
+                    offset = self.byte_counts[ranks[0]]
+                    piece = Piece(part.key, self._specs[part.key], box, ranks, count, offset, locate)
                     self.byte_counts[ranks[0]] = -(-piece.byte_range.stop // 16) * 16  # Aligned for any dtype.
                     block.pieces.append(piece)
         self.pieces += block.pieces

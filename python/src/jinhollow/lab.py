@@ -98,7 +98,8 @@ class Lab:
         local: The tensors and modules that are this lab's own, and are neither loaded nor published. A name may have
             wildcards.
         ties: By the name of each copy, the tensor that the module uses for it, if the genesis file lists both.
-        master_weights: Returns the optimizer's copy of a parameter, or None. Each load then also sets that copy.
+        master_weights: Returns the optimizer's copy of a parameter, or None. Loads and edits then also set that copy,
+            and an update has its further digits.
         steps_per_round: Publish after this many steps, or at the deadline if that comes first. None trains until the
             deadline.
         overlap: Keep training while a round synchronizes, and rebase that progress onto the next model. False blocks
@@ -221,7 +222,11 @@ class Lab:
         self._hooks += self._exchange.register_hooks()
         on_divergence = partial(self._invalidate_weights, "GradScaler finds an overflow at every scale")
         self._hooks += self._optimizers.register_hooks(
-            self._begin_optimizer_step, self._end_step, on_divergence, observes_forward=not replicas.is_pipeline
+            self._begin_step,
+            self._end_step,
+            on_divergence,
+            on_gradients=self._record_gradients,
+            observes_forward=not replicas.is_pipeline,
         )
 
     @property
@@ -267,11 +272,13 @@ class Lab:
     def run_step(self, step: Callable[[], object]) -> None:
         """Call `step` and count it as one optimizer step. It is for a step that runs no hooks, as in a CUDA graph."""
         self._begin_step()
-        self._activity, self._optimizers.is_in_graph = _Activity.RUN_STEP, True
+        self._activity, hooked_step_count = _Activity.RUN_STEP, self._optimizers.hooked_step_count
         try:
             step()
         finally:
             self._activity = _Activity.STEP
+        if self._optimizers.hooked_step_count == hooked_step_count:
+            self._exchange.detect_graph()
         self._end_step(1)
 
     def close(self) -> bool:
@@ -336,7 +343,7 @@ class Lab:
             return
         watcher.acknowledge_signal()
         self._control.is_connected = False
-        if not (self._leader or (self._hooks and not self._replicas.is_complete)):
+        if not (self._leader or (self._hooks and self._exchange.transfers.is_relayed)):
             return
         if self._activity == _Activity.STEP or self._load:
             self._exchange.end_step(0)  # The interrupted step or load has changed the weights.
@@ -356,8 +363,7 @@ class Lab:
             self._exchange.begin_step()
             self._activity = _Activity.STEP
 
-    def _begin_optimizer_step(self) -> None:
-        self._begin_step()
+    def _record_gradients(self) -> None:
         if self._probe and self._activity == _Activity.STEP and self._state == _State.OPEN:
             self._probe.record_step()
 

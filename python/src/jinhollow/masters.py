@@ -1,4 +1,4 @@
-"""Copies loaded weights to the master weights from which an optimizer steps."""
+"""Reads and writes the weights where an optimizer keeps them more precisely than the parameters do."""
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
@@ -6,11 +6,13 @@ from typing import Any
 
 import torch
 from torch.optim import ASGD, Optimizer
+from torch.utils.hooks import RemovableHandle
 
 from jinhollow.copies import HostFile
 from jinhollow.errors import UnsupportedError
 from jinhollow.fragments import Piece
-from jinhollow.tensors import Tensors, get_local_shard, is_finite, is_plain
+from jinhollow.tensors import Tensors, get_local_shard, is_finite, is_plain, locate_shard, select_partition
+from jinhollow.zero import DeepSpeedMasters, is_deepspeed_optimizer, locate_partition
 
 MasterLookup = Callable[[torch.Tensor], torch.Tensor | None]
 """Returns the optimizer's copy of a parameter, if it has one."""
@@ -24,25 +26,50 @@ def is_builtin(optimizer: object) -> bool:
 
 
 class MasterWeights:
-    """The copies that `optimizers` keep of the trained `parameters`.
+    """The copies that `optimizers` keep of the `parameters`. A copy with a wider dtype is a master weight.
 
     Without `lookup`, they are the tensors of an optimizer that equal a parameter exactly, after rounding to its dtype.
     """
 
     def __init__(self, parameters: Tensors, optimizers: Sequence[Any], lookup: MasterLookup | None) -> None:
         self._parameters, self._lookup = parameters, lookup
-        self._deepspeed_optimizers = [other for other in optimizers if hasattr(type(other), "refresh_fp32_params")]
-        self._are_declared = bool(lookup or self._deepspeed_optimizers)
+        self._deepspeed = [DeepSpeedMasters(other) for other in optimizers if is_deepspeed_optimizer(other)]
+        partitions = {key: locate_partition(parameter) for key, parameter in parameters.items() if self._deepspeed}
+        self.partitions = {key: box for key, box in partitions.items() if box}
+        """The elements whose copies this rank has, for each parameter of which it has further elements."""
+        self._are_declared = bool(lookup or self._deepspeed)
         candidates = [other for other in optimizers if not is_builtin(other) or isinstance(other, ASGD)]
-        self._unexamined = [] if self._are_declared else candidates
+        self._candidates = [] if self._are_declared else candidates
         self._state_keys: list[tuple[Optimizer, str]] = []
+        self._unexamined: dict[Optimizer, Tensors] = {}  # with the samples of the state from before its next step
+        self._reloaded: list[Optimizer] = []
         self._offloaded: Tensors = {}  # By key, the tensor that the optimizer steps instead of the parameter.
+        self._unedited: Tensors = {}  # By key, the shards from before an edit that cannot be computed from a copy.
+        for optimizer in self._candidates:
+            if "state" in vars(optimizer):
+                self._record_state(optimizer)
+
+    @property
+    def may_exist(self) -> bool:
+        """Whether a parameter has a copy, or may get one in a step."""
+        return bool(self._are_declared or self._offloaded or self._state_keys or self._unexamined)
+
+    def register_hooks(self) -> list[RemovableHandle]:
+        # A subclass may restore its master weights after this hook, to keep their dtype.
+        owners = [other for other in self._candidates if "_optimizer_load_state_dict_post_hooks" in vars(other)]
+        return [optimizer.register_load_state_dict_post_hook(self._reloaded.append) for optimizer in owners]
+
+    def replace_loaded_copies(self) -> None:
+        """Call it before a step. A copy from an optimizer's load_state_dict may be that of other weights."""
+        while self._reloaded:
+            self._record_state(self._reloaded.pop())
+            self.accept_edits()
 
     def pair_offloaded(self, stepped_tensors: Sequence[torch.Tensor]) -> None:
         """Pair each of `stepped_tensors` that is no parameter with the next equal parameter that is not stepped."""
         stepped_ids, parameter_ids = set(map(id, stepped_tensors)), set(map(id, self._parameters.values()))
         unpaired = {key: tensor for key, tensor in self._parameters.items() if id(tensor) not in stepped_ids}
-        for master in stepped_tensors if self._unexamined else []:
+        for master in stepped_tensors if self._candidates else []:
             keys = (key for key, tensor in unpaired.items() if tensor.requires_grad and _is_copy(master, tensor))
             if id(master) not in parameter_ids and (key := next(keys, None)):
                 self._offloaded[key] = master
@@ -60,73 +87,127 @@ class MasterWeights:
             if is_finite(master) and not _is_copy(master, self._parameters[key]):
                 raise UnsupportedError(f"cannot find the optimizer's copy of tensor {key!r}; {MASTER_WEIGHTS_ADVICE}")
 
-    def examine_state(self) -> None:
-        """Find the master weights in each optimizer's state, once that exists. The parameters must be those of a step."""
-        for optimizer in [other for other in self._unexamined if vars(other).get("state")]:
-            samples: dict[str, list[tuple[str, torch.Tensor, torch.Tensor]]] = {}
-            for key, parameter in self._parameters.items():
-                shard = get_local_shard(parameter).detach()
-                state = optimizer.state.get(parameter)
-                for name, value in state.items() if isinstance(state, dict) else []:
-                    copy = get_local_shard(value)
-                    if is_plain(copy) and copy.is_floating_point() and copy.numel() == shard.numel() and name != "step":
-                        weights, values = (one.detach().flatten()[:_COMPARED_ELEMENTS].cpu() for one in (shard, copy))
-                        samples.setdefault(name, []).append((key, weights.float(), values.to(weights.dtype).float()))
-            for name, entries in samples.items():
-                keys, *columns = zip(*entries, strict=True)
-                weights, values = map(torch.cat, columns)
-                if not weights.isfinite().all():
-                    return
+    def examine_state(self) -> bool:
+        """Find the copies in the state of each optimizer that has stepped. The parameters must be those of a step.
+
+        Return whether a copy is older than that step. The step has then started from a checkpoint's weights.
+        """
+        is_stale = False
+        for optimizer, earlier in list(self._unexamined.items()):
+            samples = self._sample_state(optimizer)
+            is_unchanged = all(name in samples and values.equal(samples[name][2]) for name, values in earlier.items())
+            if not optimizer.state or (earlier and is_unchanged):
+                continue
+            if not all(weights.isfinite().all() for _, weights, _ in samples.values()):
+                continue
+            for name, (key, weights, values) in samples.items():
                 if weights.any() and torch.equal(weights, values):
                     self._state_keys.append((optimizer, name))
+                    is_stale |= name in earlier
                 elif 2 * weights.dist(values) < weights.norm():
                     raise UnsupportedError(
-                        f"the optimizer's state {name!r} of tensor {keys[0]!r} holds weights, which would pull it "
+                        f"the optimizer's state {name!r} of tensor {key!r} holds weights, which would pull it "
                         f"away from each certified model; {MASTER_WEIGHTS_ADVICE}, or None to leave the state as it is"
                     )
-            self._unexamined.remove(optimizer)
+            del self._unexamined[optimizer]
+        return is_stale
 
-    @torch.no_grad()
-    def copy_pieces(self, pieces: Iterable[Piece], *, is_temporary: bool = False) -> None:
-        """Copy some of this rank's pieces. The others keep the digits that their parameters lack.
+    def find_master(self, piece: Piece) -> torch.Tensor | None:
+        """Return the master weights of the shard of `piece`."""
+        return next(
+            (copy for copy in self._list_piece_copies(piece) if copy.itemsize > piece.spec.dtype.itemsize), None
+        )
 
-        With `is_temporary`, the parameters return to their values before the next step.
-        """
-        for optimizer in self._deepspeed_optimizers:
-            if not is_temporary:
-                optimizer.refresh_fp32_params()
-            if hasattr(optimizer, "empty_partition_cache"):  # Stage 3 keeps gathered copies of small parameters.
-                optimizer.empty_partition_cache()
-        if not (self._lookup or ((self._offloaded or self._state_keys) and not is_temporary)):
-            return
-        for piece in pieces:
-            if (parameter := self._parameters.get(piece.key)) is not None:
-                masters = [optimizer.state.get(parameter, {}).get(name) for optimizer, name in self._state_keys]
-                for master in [self._lookup(parameter) if self._lookup else self._offloaded.get(piece.key), *masters]:
-                    if master is not None:
-                        piece.write_shard(get_local_shard(master), piece.read_shard(get_local_shard(parameter)))
+    def read_piece(self, piece: Piece, shard: torch.Tensor) -> torch.Tensor:
+        """Like Piece.read_shard, but with the digits that only the master weights have."""
+        values = piece.read_shard(shard)
+        if not piece.spec.has_master or (master := self.find_master(piece)) is None:
+            return values
+        values, exact = values.float(), piece.read_shard(master).to(values.device, torch.float32)
+        # A declared copy that is further from the parameter than a rounding is another iterate, such as an average.
+        limits = torch.finfo(piece.spec.dtype)
+        return exact.where((exact - values).abs_() <= values.abs().add_(limits.tiny).mul_(limits.eps), values)
 
-    @torch.no_grad()
+    def write_piece(self, piece: Piece, shard: torch.Tensor, values: torch.Tensor, *, is_temporary: bool) -> None:
+        """Write the parameter and its copies. With `is_temporary`, it returns to its values before the next step."""
+        piece.write_shard(shard, values)
+        for copy in self._list_piece_copies(piece) if self._lookup or not is_temporary else []:
+            piece.write_shard(copy, values)
+
+    def drop_caches(self, model: torch.nn.Module) -> None:
+        """Call it after a write of any parameter."""
+        for masters in self._deepspeed:
+            masters.drop_caches(model.parameters())
+
+    def begin_edit(self) -> None:
+        for key in self._parameters if self._lookup else []:
+            shard = self._get_shard(key)
+            if not all(_is_copy(copy, shard) for copy in self._list_copies(key)):
+                self._unedited[key] = shard.clone()
+
+    def accept_edits(self) -> None:
+        """Copy the elements of the parameters that have changed outside a step. All others keep their digits."""
+        unedited, self._unedited = self._unedited, {}
+        for key in self._parameters if self.may_exist else []:
+            for copy in self._list_copies(key):
+                values = self._get_shard(key).reshape(copy.shape).to(copy.device)
+                earlier = unedited.get(key, copy).reshape(copy.shape).to(values)
+                copy.copy_(copy.where(earlier == values, values))
+
     def save_pieces(self, pieces: Iterable[Piece]) -> Callable[[], None]:
-        """Return a function that restores the master weights of `pieces` after a temporary copy_pieces."""
+        """Return a function that restores the copies of `pieces` after temporary writes."""
         file, saved, offset = HostFile(), list[tuple[Piece, torch.Tensor]](), 0
-        for piece in pieces:
-            parameter = self._parameters.get(piece.key)
-            if self._lookup and parameter is not None and (master := self._lookup(parameter)) is not None:
-                stored, shard = (
-                    replace(piece, spec=piece.spec._replace(dtype=master.dtype), offset=offset),
-                    get_local_shard(master),
-                )
-                file.write_piece(stored, stored.read_shard(shard.detach()))
-                saved.append((stored, shard))
+        for piece in pieces if self._lookup else []:
+            for copy in self._list_piece_copies(piece):
+                stored = replace(piece, spec=piece.spec._replace(dtype=copy.dtype), offset=offset)
+                file.write_piece(stored, stored.read_shard(copy))
+                saved.append((stored, copy))
                 offset = stored.byte_range.stop
 
-        @torch.no_grad()
         def restore_pieces() -> None:
-            for piece, shard in saved:
-                piece.write_shard(shard, file.read_piece(piece, shard.device))
+            for piece, copy in saved:
+                piece.write_shard(copy, file.read_piece(piece, copy.device))
 
         return restore_pieces
+
+    def _get_shard(self, key: str) -> torch.Tensor:
+        shard = locate_shard(self._parameters[key])[0]
+        return select_partition(shard, self.partitions[key]) if key in self.partitions else shard
+
+    def _list_piece_copies(self, piece: Piece) -> list[torch.Tensor]:
+        is_held = piece.key in self._parameters and self.partitions.get(piece.key, piece.box) == piece.box
+        return self._list_copies(piece.key) if is_held and self.may_exist else []
+
+    def _list_copies(self, key: str) -> list[torch.Tensor]:
+        parameter = self._parameters[key]
+        copies = [masters.find_master(parameter) for masters in self._deepspeed]
+        copies.append(self._lookup(parameter) if self._lookup else self._offloaded.get(key))
+        copies += [optimizer.state.get(parameter, {}).get(name) for optimizer, name in self._state_keys]
+        return [get_local_shard(copy).detach() for copy in copies if copy is not None]
+
+    def _record_state(self, optimizer: Optimizer) -> None:
+        """Find the copies that already equal the parameters. Only a step can reveal those of other weights."""
+        self._unexamined[optimizer] = {}
+        for name, (_, weights, values) in self._sample_state(optimizer).items():
+            if weights.any() and torch.equal(weights, values):
+                self._state_keys.append((optimizer, name))
+            else:
+                self._unexamined[optimizer][name] = values
+
+    def _sample_state(self, optimizer: Optimizer) -> dict[str, tuple[str, torch.Tensor, torch.Tensor]]:
+        """For each name in the state that may be a copy, return a key and samples of the parameters and the state."""
+        samples: dict[str, list[tuple[str, torch.Tensor, torch.Tensor]]] = {}
+        for key, parameter in self._parameters.items():
+            shard, state = get_local_shard(parameter).detach(), optimizer.state.get(parameter)
+            for name, value in state.items() if isinstance(state, dict) else []:
+                copy, is_known = get_local_shard(value), name == "step" or (optimizer, name) in self._state_keys
+                if is_plain(copy) and copy.is_floating_point() and copy.numel() == shard.numel() and not is_known:
+                    weights, values = (one.detach().flatten()[:_COMPARED_ELEMENTS].cpu() for one in (shard, copy))
+                    samples.setdefault(name, []).append((key, weights.float(), values.to(weights.dtype).float()))
+        columns = {name: list(zip(*entries, strict=True)) for name, entries in samples.items()}
+        return {
+            name: (keys[0], torch.cat(weights), torch.cat(values)) for name, (keys, weights, values) in columns.items()
+        }
 
 
 def _is_copy(master: torch.Tensor, parameter: torch.Tensor) -> bool:

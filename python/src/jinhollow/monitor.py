@@ -116,6 +116,10 @@ class WeightMonitor:
         self._expected = Checksums(self._parameters)
         self._unread.append((None, self._expected))
 
+    def has_changed(self) -> bool:
+        """Report whether the weights differ from those of the last record. It waits for a GPU."""
+        return self._expected.compare_tensors(self._parameters) is not None
+
     def extend_checksums(self, tensors: Tensors) -> Checksums:
         """Return the checksums of `tensors`, without reading the parameters again. They must not have changed."""
         known = {key: value for key, value in self._expected.read_values().items() if key in tensors}

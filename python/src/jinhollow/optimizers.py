@@ -17,13 +17,14 @@ from jinhollow.errors import UnsupportedError
 from jinhollow.masters import is_builtin
 from jinhollow.reporter import logger
 from jinhollow.scalers import OverflowCounter, register_scaler_hook
-from jinhollow.tensors import HostCopy, get_shape, is_finite
+from jinhollow.tensors import HostCopy, get_local_shard, get_shape, is_finite
 
 # An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
 # critic steps of a GAN, between which a load could invalidate a retained autograd graph.
 _IDLE_STEP_COUNT = 8
 # A loop may be skipping its steps once it has made this many forward passes more than twice its most for one step.
 _IDLE_FORWARD_COUNT = 8
+_Call = tuple[tuple[Any, ...], dict[str, Any]]
 
 
 class Optimizers:
@@ -45,6 +46,8 @@ class Optimizers:
             raise UnsupportedError(f"optimizer is a {name}, expected a torch.optim.Optimizer or a wrapper of one")
         self.is_in_graph = False
         """Whether a CUDA graph may hold the addresses of the state."""
+        self.hooked_step_count = 0
+        """The steps of any root whose hooks have run."""
         self.is_stalled: Callable[[], bool] = lambda: True
         """Confirms that a loop far beyond its usual forward passes skips its steps, and is not building one graph."""
         self._stepped: dict[Any, None] = {}  # since the last learn_step_order, in the order of their last steps
@@ -74,15 +77,17 @@ class Optimizers:
         after_step: Callable[[int | None], None],
         on_divergence: Callable[[], None] = lambda: None,
         *,
+        on_gradients: Callable[[], None] = lambda: None,
         observes_forward: bool = True,
     ) -> list[RemovableHandle]:
         """Call `before_step` and `after_step` exactly once around each step of each root.
 
         `after_step` gets None if a later optimizer's step completes the iteration, and otherwise the number of steps to
         count, which is 0 if GradScaler or the loop has skipped the step. The latter needs `observes_forward`.
-        `on_divergence` is called if GradScaler skips the steps at any scale.
+        `on_divergence` is called if GradScaler skips the steps at any scale. `on_gradients` is called before an
+        optimizer uses its gradients: after `before_step`, or after each call of the step's closure.
         """
-        observer = _StepObserver(self, before_step, after_step, on_divergence)
+        observer = _StepObserver(self, before_step, after_step, on_divergence, on_gradients)
         handles = [handle for member in self.members for handle in observer.register_hooks(member)]
         if observes_forward:  # A ScriptModule runs this hook, but overrides the method with one that raises.
             hook = _ForwardHook(self._model, observer.record_forward)
@@ -105,6 +110,7 @@ class Optimizers:
 
     def count_step(self, members: Iterable[Any], *, is_skipped: bool) -> int | None:
         """Record a step of `members`, and return the argument of `after_step`."""
+        self.hooked_step_count += 1
         roots = {self._roots[member] for member in members}
         self._stepped = {root: None for root in self._stepped if root not in roots}
         self._stepped |= {root: None for root in self._step_order if root in roots}
@@ -128,9 +134,10 @@ class _StepObserver:
         before_step: Callable[[], None],
         after_step: Callable[[int | None], None],
         on_divergence: Callable[[], None],
+        on_gradients: Callable[[], None],
     ) -> None:
         self._optimizers, self._before_step, self._after_step = optimizers, before_step, after_step
-        self._on_divergence = on_divergence
+        self._on_divergence, self._on_gradients = on_divergence, on_gradients
         self._member_ids = set(map(id, optimizers.members))
         hooked = filter(_has_hooks, optimizers.members)
         self._step_codes = {type(member).step.__code__ for member in hooked} | {_call_wrapped_method.__code__}
@@ -140,7 +147,7 @@ class _StepObserver:
         self._overflows: dict[Any, HostCopy] = {}  # of the last step on a GPU
         self._steps_in_backward = False
         self._forward_count = 0  # since the last step
-        self._forward_limit = float("inf")
+        self._forward_limit, self._has_stepped = _IDLE_FORWARD_COUNT, False
 
     def register_hooks(self, member: Any) -> list[RemovableHandle]:
         if not _has_hooks(member):
@@ -157,19 +164,40 @@ class _StepObserver:
         if self._open_members is None and not _is_capturing() and not _is_in_backward():
             self._forward_count += 1
             if self._forward_count > self._forward_limit and self._optimizers.is_stalled():
+                if not self._has_stepped:  # The passes of the first step will set the limit.
+                    self._forward_count = 0
                 self._before_step()
                 self._after_step(0)
 
-    def _begin_call(self, member: Any, *_: object) -> None:
+    def _begin_call(self, member: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> _Call | None:
         if _is_capturing():
             self._optimizers.is_in_graph = True
             logger.warning("a CUDA graph is capturing optimizer.step(); replay it with lab.run_step(graph.replay)")
-            return
+            return None
         self._discard_failed_step()
         # The optimizer around those that step in the backward pass is a placeholder.
         if self._open_members is None and not (self._steps_in_backward and _list_children(member)):
             self._before_step()
             self._open_members = {}
+            return self._observe_gradients(arguments, options)
+        return None
+
+    def _observe_gradients(self, arguments: tuple[Any, ...], options: dict[str, Any]) -> _Call | None:
+        """Return the arguments of a step with a closure, which computes the gradients within the step."""
+        closure = options.get("closure", arguments[1] if len(arguments) > 1 else None)
+        if not callable(closure):
+            self._on_gradients()
+            return None
+
+        @functools.wraps(closure)  # An optimizer may read the closure's attributes.
+        def call_closure(*closure_arguments: object, **closure_options: object) -> Any:
+            loss = closure(*closure_arguments, **closure_options)
+            torch.compiler.disable(self._on_gradients)()
+            return loss
+
+        if "closure" in options:
+            return arguments, options | {"closure": call_closure}
+        return (arguments[0], call_closure, *arguments[2:]), options
 
     def _discard_failed_step(self) -> None:
         if not _is_in_backward() and self._count_open_calls() <= 1:
@@ -223,9 +251,9 @@ class _StepObserver:
     def _end_step(self) -> None:
         members, self._open_members = self._open_members, None
         if members:
-            limit = 2 * min(self._forward_count, self._forward_limit) + _IDLE_FORWARD_COUNT
-            self._forward_limit = limit if self._forward_limit == float("inf") else max(self._forward_limit, limit)
-            self._forward_count = 0
+            count = min(self._forward_count, self._forward_limit) if self._has_stepped else self._forward_count
+            self._forward_limit = max(self._forward_limit, 2 * count + _IDLE_FORWARD_COUNT)
+            self._forward_count, self._has_stepped = 0, True
             self._after_step(self._optimizers.count_step(members, is_skipped=any(members.values())))
 
     def _count_open_calls(self) -> int:
@@ -258,7 +286,7 @@ def reset_optimizer_state(
     reset_count = 0
     for optimizer in optimizers:
         # Zeros are a valid state of PyTorch's optimizers, and keep the addresses that a CUDA graph holds. Any other
-        # optimizer creates its state again, which may have quantization tables or master weights.
+        # optimizer creates its state again unless a graph holds it, since zeros may not be valid for it.
         has_zero_state = is_builtin(optimizer) and not isinstance(optimizer, torch.optim.Rprop)  # It keeps step sizes.
         is_zeroed = is_in_graph or has_zero_state or isinstance(optimizer, torch.optim.Adagrad)
         for state in optimizer.state.values():
@@ -267,11 +295,23 @@ def reset_optimizer_state(
                 continue
             reset_count += 1
             if is_zeroed and not isinstance(optimizer, torch.optim.LBFGS):
-                for tensor in tensors:
-                    tensor.detach().zero_()
+                for name, value in state.items():
+                    _zero_state(name, value)
             else:
                 state.clear()
     return reset_count
+
+
+def _zero_state(name: object, value: Any) -> None:
+    """Zero a tensor in place, and keep the quantization tables of bitsandbytes and torchao."""
+    if not torch.is_tensor(value) or str(name).startswith("qmap"):
+        return
+    shard: Any = get_local_shard(value)
+    if hasattr(shard, "__tensor_flatten__"):
+        for attribute in shard.__tensor_flatten__()[0]:
+            _zero_state(attribute, getattr(shard, attribute))
+    else:
+        shard.detach().zero_()
 
 
 def _has_hooks(optimizer: object) -> bool:

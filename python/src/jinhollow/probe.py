@@ -90,7 +90,8 @@ class Probe:
         self, parameters: Tensors, fragments: Sequence[Fragment], replicas: Replicas, scorer: Scorer | None
     ) -> None:
         self._fragments, self._control, self._scorer = fragments, replicas.control, scorer
-        located = {key: locate_shard(parameter) for key, parameter in parameters.items()}
+        # An optimizer that partitions the master weights also holds the gradients.
+        located = {key: locate_shard(one) for key, one in parameters.items() if key not in replicas.partitioned_keys}
         self._boxes = {
             key: box for key, (_, box) in located.items() if replicas.holders[key][box][0] == self._control.rank
         }
@@ -110,7 +111,7 @@ class Probe:
 
     @torch.no_grad()
     def record_step(self) -> None:
-        """Call it before each step. The first of a round completes the probe of the previous round."""
+        """Call it when a step has its gradients. The first of a round completes the probe of the previous round."""
         if self._recorded_round == self._round:
             return
         sample = self._control.broadcast_object(self._scorer.get_sample() if self._scorer else None)

@@ -1,7 +1,7 @@
 """Describes a model that is replicated, sharded or cut into pipeline stages over several processes."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, cast
 
 import torch
@@ -12,7 +12,7 @@ from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.declarations import Stages
 from jinhollow.errors import UnsupportedError
 from jinhollow.fragments import Holders, Piece
-from jinhollow.tensors import Box, Tensors, get_scratch, is_sharded, locate_shard
+from jinhollow.tensors import Box, Tensors, get_scratch, is_sharded, locate_shard, select_partition
 
 
 def check_unsharded(model: nn.Module, function_name: str) -> None:
@@ -52,6 +52,8 @@ class Replicas:
         self.is_pipeline = False
         """Whether the ranks have different tensors."""
         self.holders: dict[str, Holders] = {}
+        self.partitioned_keys: set[str] = set()
+        """Those of the replicated tensors whose `holders` are those of their partitioned master weights."""
         self._device = torch.device("cpu")
 
     @property
@@ -64,8 +66,8 @@ class Replicas:
             for tensor in cast(Any, filter(is_sharded, self.model.parameters()))
         )
 
-    def exchange_layouts(self, tensors: Tensors) -> None:
-        """Learn which ranks hold each tensor. `tensors` are this rank's, by key."""
+    def exchange_layouts(self, tensors: Tensors, partitions: Mapping[str, Box]) -> None:
+        """Learn which ranks hold each tensor. The arguments are this rank's tensors and MasterWeights.partitions."""
         own, holders = (
             {key: locate_shard(tensor)[1] for key, tensor in tensors.items()},
             dict[str, dict[Box, list[int]]](),
@@ -73,9 +75,17 @@ class Replicas:
         for rank, boxes in enumerate(all_boxes := self.control.gather_objects(own)):
             for key, box in boxes.items():
                 holders.setdefault(key, {}).setdefault(box, []).append(rank)
-        self.holders.update(holders)
         self.is_pipeline = any(len(boxes) < len(holders) for boxes in all_boxes)
         self.is_complete = not self.is_pipeline and all(len(shards) == 1 for shards in holders.values())
+        owners: dict[str, dict[Box, list[int]]] = {}
+        for rank, boxes in enumerate(self.control.gather_objects(dict(partitions))):
+            for key in boxes.keys() & holders.keys():
+                owners.setdefault(key, {}).setdefault(boxes[key], []).append(rank)
+        for key, shards in owners.items():
+            (replicas,) = holders[key].values()
+            holders[key] = {box: list(dict.fromkeys(ranks + replicas)) for box, ranks in shards.items()}
+        self.holders.update(holders)
+        self.partitioned_keys.update(owners)
         for key, shards in holders.items():
             count, total = sum(math.prod(box.size) for box in shards), math.prod(next(iter(shards)).shape)
             if count != total:
@@ -96,16 +106,27 @@ class Replicas:
                     "pass throw_on_early_termination=True, or give every rank the same number of batches"
                 )
 
-    def broadcast_piece(self, piece: Piece, shard: torch.Tensor | None) -> None:
-        """Copy a piece from the shard of its owner to that of each other rank that has one."""
+    def is_replicated(self, key: str) -> bool:
+        """Report whether several ranks have all of a tensor, and of its master weights."""
+        return len(self.holders[key]) == 1 and len(next(iter(self.holders[key].values()))) > 1
+
+    def select_shard(self, piece: Piece, shards: Tensors) -> torch.Tensor:
+        """Return the shard of `piece`. `shards` has the results of locate_shard, by key."""
+        shard = shards[piece.key]
+        return select_partition(shard, piece.box) if piece.key in self.partitioned_keys else shard
+
+    def broadcast_piece(
+        self, piece: Piece, read_values: Callable[[], torch.Tensor], write_values: Callable[[torch.Tensor], None]
+    ) -> None:
+        """Call `read_values` on the owner of `piece`, and `write_values` on each other rank that has it."""
         if len(piece.ranks) > 1 and self.control.is_connected:
             owner, group = piece.ranks[0], cast(Any, self.control.group)
-            values = get_scratch("piece", piece.element_count, piece.spec.dtype, self._device)
-            if self.control.rank == owner and shard is not None:
-                self.control.call_deferred(lambda: values.copy_(piece.read_shard(shard)))
+            values = get_scratch("piece", piece.element_count, piece.dtype, self._device)
+            if self.control.rank == owner:
+                self.control.call_deferred(lambda: values.copy_(read_values()))
             distributed.broadcast(values.view(torch.uint8), distributed.get_global_rank(group, owner), group)
-            if self.control.rank in piece.ranks[1:] and shard is not None:
-                self.control.call_deferred(piece.write_shard, shard, values)
+            if self.control.rank in piece.ranks[1:]:
+                self.control.call_deferred(write_values, values)
 
     def reshard(self) -> None:
         """Drop the gathered copies that FSDP2 keeps after an evaluation, which would outlive a write to the shards."""

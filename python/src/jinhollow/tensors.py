@@ -112,6 +112,11 @@ def locate_shard(tensor: Any) -> tuple[torch.Tensor, Box]:
     return values, Box(tuple(offsets), tuple(values.shape), tuple(shape))
 
 
+def select_partition(tensor: torch.Tensor, box: Box) -> torch.Tensor:
+    """Return the view of a whole, contiguous `tensor` for a `box` of its flattened elements."""
+    return tensor.view(-1).narrow(0, box.offsets[0], box.size[0])
+
+
 def supports_arithmetic(tensor: torch.Tensor) -> bool:
     """Report whether `tensor` is dense and floating-point. PyTorch can only convert and copy float8."""
     return tensor.is_floating_point() and tensor.itemsize > 1 and tensor.layout == torch.strided

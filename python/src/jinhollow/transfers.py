@@ -72,7 +72,8 @@ class Transfers:
     def __init__(self, fragments: Sequence[Fragment], control: ControlGroup, snapshot: HostBuffer) -> None:
         self.snapshot, self.snapshot_round = snapshot, 0
         self._fragments, self._names, self._rank = fragments, [list(one.shapes) for one in fragments], control.rank
-        is_relayed = any(any(fragment.byte_counts) for fragment in fragments)  # A rank above 0 owns a piece.
+        self.is_relayed = is_relayed = any(any(fragment.byte_counts) for fragment in fragments)
+        """Whether a rank above 0 owns a piece."""
         self._channel = control.open_channel() if is_relayed else ControlGroup(None)
         self._files: MutableMapping[int, HostFile] = {} if self._rank else weakref.WeakValueDictionary()
         self._numbers, self._lock, self._command_time = itertools.count(), threading.Lock(), 0.0

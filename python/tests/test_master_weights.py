@@ -1,0 +1,113 @@
+"""Master weights that appear in a step, come from a checkpoint, or are edited; and ranks that are no replicas."""
+
+import copy
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from masters import MasterStateSgd, MasterWrapperSgd
+from ranks import start_ranks
+from regression import INITIAL, Job
+from support import StartNetwork, flatten_weights
+from test_exact_updates import RecordingClient
+from test_invariant import ScheduleFreeAdam
+from torch import distributed
+
+import jinhollow
+
+
+@pytest.fixture
+def client(start_network: StartNetwork) -> jinhollow.Client:
+    return start_network(INITIAL)[0].create_client()
+
+
+def create_bfloat16_job(optimizer_class: Any) -> Job:
+    job = Job()
+    job.model.bfloat16().register_forward_pre_hook(lambda _, inputs: inputs[0].bfloat16())
+    job.model.register_forward_hook(lambda *arguments: arguments[2].float())
+    job.optimizer = optimizer_class(job.model.parameters(), lr=0.003)
+    return job
+
+
+def flatten_masters(job: Job) -> torch.Tensor:
+    return flatten_weights({name: job.optimizer.get_master(tensor) for name, tensor in job.model.named_parameters()})
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_update_lacks_rounding_error_of_new_master_weights(start_network: StartNetwork, is_reset: bool) -> None:
+    node, job, alone = start_network(INITIAL)[0], *map(create_bfloat16_job, [MasterStateSgd] * 2)
+    recorder, start = RecordingClient(node.api_url, node.api_token), flatten_weights(alone.model)
+    with job.open_lab(recorder, close_timeout=0):
+        for one in (job, alone) if is_reset else []:
+            one.run_steps(1)
+            with one.model[0].bias.register_hook(lambda gradient: gradient * torch.nan):
+                one.run_steps(1)
+        alone.model.load_state_dict(INITIAL.state_dict())
+        alone.optimizer.state.clear()
+        for one in (job, alone):
+            one.run_steps(5)
+    torch.testing.assert_close(flatten_weights(recorder.updates[1]), start - flatten_masters(alone), rtol=0, atol=1e-7)
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_edit_changes_only_its_elements_of_master_weights(client: jinhollow.Client, is_declared: bool) -> None:
+    job = create_bfloat16_job(MasterWrapperSgd)
+    lab = job.open_lab(client, master_weights=job.optimizer.get_master if is_declared else None)
+    assert torch.equal(flatten_masters(job), flatten_weights(INITIAL))
+    job.run_steps(3)
+    expected = flatten_masters(job)
+    with lab.edit_weights():
+        job.model[0].bias[0] = expected[0] = 2
+    lab.abort()
+    assert torch.equal(flatten_masters(job), expected)
+
+
+def test_edit_keeps_other_elements_of_declared_average(client: jinhollow.Client) -> None:
+    job = Job(0, ScheduleFreeAdam)
+    lab = job.open_lab(client, master_weights=lambda parameter: job.optimizer.state.get(parameter, {}).get("average"))
+    job.run_steps(3)
+    expected = (average := job.optimizer.state[job.model[0].bias]["average"]).clone()
+    with lab.edit_weights():
+        job.model[0].bias[0] = expected[0] = 2
+    lab.abort()
+    assert torch.equal(average, expected)
+
+
+@pytest.mark.parametrize("is_loaded_late", [False, True])
+@pytest.mark.parametrize("scale", [1.1, -3])
+def test_master_weights_of_checkpoint_are_replaced(
+    client: jinhollow.Client, scale: float, is_loaded_late: bool
+) -> None:
+    earlier, job = Job(0, MasterStateSgd), Job(0, MasterStateSgd)
+    for parameter in earlier.model.parameters():
+        parameter.data.mul_(scale)
+    earlier.run_steps(1)
+    state = copy.deepcopy(earlier.optimizer.state_dict())
+    lab = job.open_lab(client) if is_loaded_late else None
+    job.optimizer.load_state_dict(state)
+    lab = lab or job.open_lab(client)
+    job.run_steps(2)
+    lab.abort()
+    assert 0 < (flatten_weights(job.model) - flatten_weights(INITIAL)).abs().max() < 0.001
+
+
+def train_unequal_ranks(is_marked: bool) -> None:
+    distributed.init_process_group("gloo")
+    job = Job(distributed.get_rank())
+    for parameter in job.model[:4].parameters():
+        parameter.register_post_accumulate_grad_hook(lambda tensor: distributed.all_reduce(tensor.grad))
+    if is_marked:
+        job.model[4].bias.allreduce, job.model[4].bias.group_name = False, "ep_size_2"
+    expected = "is another expert on each rank" if is_marked else "has the same name and shape on several ranks"
+    with pytest.raises(jinhollow.UnsupportedError, match=rf"'4\.bias' {expected}"):
+        jinhollow.Lab(job.model, job.optimizer, steps_per_round=1)
+        job.run_steps(not is_marked)
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_experts_under_one_name_are_refused(start_network: StartNetwork, tmp_path: Path, is_marked: bool) -> None:
+    node = start_network(INITIAL)[0]
+    with start_ranks(node, tmp_path, 2, train_unequal_ranks, is_marked) as wait_for_ranks:
+        wait_for_ranks()
+    assert not node.create_client().get_status().published
