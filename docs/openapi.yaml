@@ -392,6 +392,16 @@ paths:
                 properties:
                   round: {$ref: "#/components/schemas/Count"}
                   step_count: {$ref: "#/components/schemas/Count"}
+                  rollbacks:
+                    type: array
+                    description: Those that have taken effect by the end of the round, in ascending order.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [agreed_round, target_round]
+                      properties:
+                        agreed_round: {$ref: "#/components/schemas/Count"}
+                        target_round: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/loss:
     put:
@@ -713,6 +723,16 @@ components:
         recipe_round: {$ref: "#/components/schemas/Count", description: The first round that had it.}
         next_recipe: {$ref: "#/components/schemas/NextRecipe"}
         activity: {$ref: "#/components/schemas/Activity", description: At the start of the open round.}
+        pauses:
+          type: array
+          description: The paused rounds up to the open one, in ascending order.
+          items:
+            type: object
+            additionalProperties: false
+            required: [first_round, last_round]
+            properties:
+              first_round: {$ref: "#/components/schemas/Count"}
+              last_round: {$ref: "#/components/schemas/Count"}
         addresses:
           type: object
           description: By participant, the address that this node dials where it differs from the roster's.

@@ -130,6 +130,8 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [overlap](overlap.md) | Overlapping training with synchronization |
 | [client-invariant](client-invariant.md) | The client checks what the optimizer trains |
 | [client-schedule](client-schedule.md) | The client's schedule and weight state |
+| [client-master-weights](client-master-weights.md) | The master weights are the weights |
+| [client-step-accounting](client-step-accounting.md) | Each step is published, carried or reported |
 | [client-termination](client-termination.md) | SIGTERM in the client |
 | [client-data-and-schedule](client-data-and-schedule.md) | One data order and one learning rate for all labs |
 

@@ -16,6 +16,8 @@ type Progress struct {
 	Round uint64 `json:"round"`
 	// StepCount is the number of outer steps from which the model of Round descends.
 	StepCount uint64 `json:"step_count"`
+	// Rollbacks are those that have taken effect by the end of Round.
+	Rollbacks ledger.Rollbacks `json:"rollbacks,omitempty"`
 }
 
 func (s *Server) getProgress(w http.ResponseWriter, r *http.Request) error {
@@ -42,5 +44,9 @@ func (s *Server) getProgress(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, Progress{round, stepCount})
+	rollbacks, err := history.ListRollbacks(1, history.GetConfig(round+1))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, Progress{round, stepCount, rollbacks})
 }

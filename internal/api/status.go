@@ -189,6 +189,7 @@ func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
 	network.Activity, network.RecipeStatus = round.Activity, newRecipeStatus(round.Config, round.Round)
 	network.Model.RecipeHash, network.Model.RecipeBytes = network.RecipeHash, round.Config.Recipe(round.Round).ByteCount
 	network.RoundPeriodSeconds = s.node.GetStatus().Period.Seconds()
+	network.Pauses = s.node.GetLedgerHistory().ListPauses(round.Round, round.Config)
 	network.Addresses = map[genesis.Participant]string{}
 	for participant := range genesis.Participant(len(network.Members)) {
 		if address := s.node.GetAddress(participant); address != network.Members[participant].Address {

@@ -1,6 +1,7 @@
 """Train a Hugging Face causal language model on a text file, as one lab. docs/tutorial.md explains it."""
 
 import argparse
+import random
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,11 @@ def main() -> None:
         save_total_limit=1,
         use_cpu=not torch.cuda.is_available(),
     )
+    if arguments.own_text:  # With the default seed, every job would start with the same batches.
+        seeds = [random.SystemRandom().getrandbits(31)]
+        if options.world_size > 1:
+            torch.distributed.broadcast_object_list(seeds)
+        options.seed = seeds[0]
     sequences = load_sequences(arguments)
     held_out, sequences = sequences[:HELD_OUT_SEQUENCES], sequences[HELD_OUT_SEQUENCES:]
 

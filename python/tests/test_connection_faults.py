@@ -1,5 +1,6 @@
 """A response that is cut, or a node that restarts, ends no trainer."""
 
+import gc
 import http.client
 import os
 import re
@@ -45,6 +46,29 @@ def test_every_prefix_of_response_is_connection_error(status: str, method_name: 
                 result.result(TIMEOUT_SECONDS)
 
 
+@pytest.mark.parametrize(
+    ("status", "content_type", "body"),
+    [
+        (502, "application/json", '{"message": "no upstream"}'),
+        (503, "application/json", "[]"),
+        (404, "application/json", '{"code": 404, "message": "no route"}'),
+        (404, "text/plain", "no route"),
+        (429, "text/plain", "too many requests"),
+    ],
+)
+def test_error_of_proxy_is_retried(status: int, content_type: str, body: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(TIMEOUT_SECONDS / 10)
+        waiter = NodeWaiter(jinhollow.Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token"))
+        results = start_thread(lambda: [waiter.retry_request(waiter.client.get_network) for _ in range(2)])
+        for code, text in [(200, "1"), (status, body), (200, "2")]:
+            with server.accept()[0] as connection:
+                connection.recv(1 << 16)
+                header = f"HTTP/1.1 {code} \r\nContent-Type: {content_type}\r\nContent-Length: {len(text)}"
+                connection.sendall(f"{header}\r\n\r\n{text}".encode())
+        assert results.result(TIMEOUT_SECONDS) == [1, 2]
+
+
 class CuttingClient(jinhollow.Client):
     """Loses the first response to each path."""
 
@@ -66,6 +90,26 @@ def test_every_request_of_lab_is_repeated(start_network: StartNetwork) -> None:
     with job.open_lab(CuttingClient(nodes[3])) as lab:
         job.run_steps(10)
     assert lab.results == [jinhollow.RoundResult(1, accepted=True, reason=None)]
+
+
+def test_failed_requests_keep_no_file_without_garbage_collector(
+    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("jinhollow.reporter.logger.disabled", True)  # The records of pytest would keep each error.
+    nodes, job = start_network(INITIAL), Job()
+    lab = job.open_lab(CuttingClient(nodes[3]), steps_per_round=2)
+    gc.disable()
+    try:
+        for round_number in (1, 2, 3):
+            others = start_round(nodes[:3], round_number)
+            job.run_steps(2)
+            others.result(TIMEOUT_SECONDS)
+            for node in nodes:
+                node.create_client().get_status(round_number + 1, TIMEOUT_SECONDS)
+        assert len(lab._transfers._files) == 1
+    finally:
+        gc.enable()
+        lab.abort()
 
 
 class OutageClient(jinhollow.Client):

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 import torch
+from masters import MasterStateSgd, MasterWrapperSgd
 from ranks import start_ranks
 from support import StartNetwork, Trainer, create_model, flatten_weights, get_weights, run_labs, start_thread
 from torch import nn
@@ -84,6 +85,29 @@ def test_labs_end_with_certified_weights(start_network: StartNetwork, dtype: tor
             certified = flatten_weights(get_weights(nodes[0].create_client(), round_number)).to(dtype).float()
             assert torch.equal(evaluated[round_number], certified)
         assert torch.equal(flatten_weights(trainer.model), certified)
+
+
+@pytest.mark.parametrize("optimizer_class", [MasterStateSgd, MasterWrapperSgd])
+@pytest.mark.parametrize("fragment_count", [1, 3])
+def test_master_weights_end_as_certified_weights(start_network: StartNetwork, optimizer_class: type) -> None:
+    initial = create_regression_model()
+    nodes = start_network(initial)
+
+    def train_lab(client: jinhollow.Client, _: int) -> torch.Tensor:
+        job = Job(copy.deepcopy(initial).bfloat16())
+        optimizer, options = optimizer_class(job.model.parameters(), lr=1e-4), {"evaluate": lambda *_: None}
+        with jinhollow.Lab(job.model, optimizer, steps_per_round=4, overlap=True, client=client, **options) as lab:
+            for _ in range(12):
+                job.model.zero_grad()
+                compute_loss(job.model, job.inputs.bfloat16(), job.teacher.bfloat16()).backward()
+                optimizer.step()
+                with lab.edit_weights():
+                    job.model[0].bias.clamp_(-1, 1)
+        return flatten_weights({name: optimizer.get_master(one) for name, one in job.model.named_parameters()})
+
+    results, certified = run_labs(nodes, train_lab), flatten_weights(get_weights(nodes[0].create_client(), 3))
+    assert all(torch.equal(masters, certified) for masters in results)
+    assert 0 < (certified - flatten_weights(initial)).abs().max() < 1e-3
 
 
 def test_graph_replays_are_published(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:

@@ -317,3 +317,11 @@ def test_ranks_of_framework_follow_round(start_network: StartNetwork, tmp_path: 
     assert len(set(ranks[0] + ranks[1])) == 40
     for items in ranks:  # Both frameworks prefetch a batch.
         assert set(items[:10]) <= first and set(items[10:12]) <= first | second and set(items[12:]) <= second
+
+
+@pytest.mark.quick
+def test_pass_continues_after_pause() -> None:
+    roster = Roster((1, 1), 0)
+    paused = roster._replace(pauses=(range(3, 5), range(5, 8), range(9, 20), range(40, 50)))
+    shares = [list_share(number, paused, 100, 10) for number in (1, 2, 8, 20, 21)]
+    assert shares == [list_share(number, roster, 100, 10) for number in range(1, 6)]

@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import time
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +10,7 @@ import pytest
 import safetensors.torch
 import torch
 from regression import INITIAL, Job, compute_loss
-from support import StartNetwork, flatten_weights, run_labs
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
 from torch import nn
 
 import jinhollow
@@ -297,3 +298,66 @@ def test_loop_that_skips_nonfinite_losses_loses_at_most_one_round(start_network:
 
     results = run_labs(start_network(INITIAL, round_seconds=10), train_lab)[0]
     assert results == [True, fault != "overflowing weight", True]
+
+
+@pytest.mark.parametrize("is_graph", [False, True])
+def test_only_step_without_hooks_that_changes_weights_keeps_addresses(
+    start_network: StartNetwork, is_graph: bool
+) -> None:
+    job = Job(0, AdamWithNestedMoment)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    lab.run_step(lambda: job.run_steps(1))
+    lab.run_step(lambda: job.model[0].bias.data.add_(is_graph))
+    with job.model[0].bias.register_hook(lambda gradient: gradient * torch.nan):
+        job.run_steps(1)
+    lab.abort()
+    assert bool(job.optimizer.state[job.model[0].bias]) == is_graph
+
+
+def test_job_whose_first_loss_is_not_finite_loads_next_model(start_network: StartNetwork) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL, round_seconds=2)[0].create_client())
+    first_round, deadline = lab.round, time.monotonic() + TIMEOUT_SECONDS / 3
+    while lab.round == first_round and time.monotonic() < deadline:
+        compute_loss(job.model)
+    lab.abort()
+    assert lab.round > first_round
+
+
+@pytest.mark.parametrize(("is_buffer", "length"), [(True, 4), (False, 4), (False, 1 << 19)])
+def test_untrained_local_tensor_returns_to_last_load(start_network: StartNetwork, is_buffer: bool, length: int) -> None:
+    job = Job()
+    job.model.mean = nn.Buffer(torch.zeros(length)) if is_buffer else nn.Parameter(torch.zeros(length), False)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client(), local=["mean"])
+    for value in (3, torch.nan):
+        job.model.mean.fill_(value)
+        lab.run_step(lambda: job.model[0].bias.data.fill_(torch.nan))
+    lab.abort()
+    assert (job.model.mean == 3).all()
+
+
+def test_nonfinite_statistics_cost_no_step(start_network: StartNetwork) -> None:
+    def create_job(seed: int) -> Job:
+        (job := Job(seed)).model.append(nn.BatchNorm1d(32, affine=False))
+        return job
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        with (job := create_job(seed)).open_lab(client, steps_per_round=5) as lab:
+            job.model[5].running_mean.fill_(torch.nan if seed == 0 else 0)
+            job.run_steps(5)
+        assert lab.results[0].accepted and lab.dropped_step_count == 0
+
+    run_labs(start_network(create_job(0).model), train_lab)
+
+
+def test_tokens_of_dropped_steps_are_not_reported(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        with (job := Job(seed)).open_lab(client, steps_per_round=5) as lab:
+            for factor in [1, 1, torch.nan, 1, 1, 1, 1, 1]:
+                lab.record_tokens(10)
+                with job.model[0].bias.register_hook(lambda gradient, factor=factor: factor * gradient):
+                    job.run_steps(1)
+        assert lab.dropped_step_count == 3
+
+    run_labs(nodes := start_network(INITIAL), train_lab)
+    assert [entry["tokens"] for entry in nodes[0].create_client().get_json("/v1/ledger")["entries"]] == [50] * 4

@@ -211,7 +211,7 @@ def test_overlapped_steps_on_undone_model_are_dropped(
     start_round(nodes[:3], 2).result(TIMEOUT_SECONDS)
     wait_for_download(lab, 3)
     job.run_steps(1)
-    assert lab.round == 3 and holds_model(job, client, 0) and "dropping 3 steps" in caplog.text
+    assert lab.round == 3 and holds_model(job, client, 0) and f"dropping {STEP_COUNT + 3} steps" in caplog.text
     job.run_steps(STEP_COUNT + 2)
     start_round(nodes[:3], 3).result(TIMEOUT_SECONDS)
     wait_for_download(lab, 4)

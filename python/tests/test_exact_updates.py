@@ -92,8 +92,11 @@ def train_deepspeed(stack: str, model: nn.Module, weights: Tensors, count: int, 
     for name, parameter in parameters.items():
         if stage == "0":
             masters[name].data.copy_(weights[name])
-        else:  # Stage 3 also reads the padding of the last shard.
-            deepspeed.utils.safe_set_full_fp32_param(parameter, nn.functional.pad(weights[name].flatten(), (0, 1)))
+        elif stage == "3":  # DeepSpeed cannot set a whole tensor whose last shard is padded.
+            shards = nn.functional.pad(weights[name].flatten(), (0, 1)).split(len(parameter.ds_tensor))
+            deepspeed.utils.safe_set_local_fp32_param(parameter, shards[distributed.get_rank()])
+        else:
+            deepspeed.utils.safe_set_full_fp32_param(parameter, weights[name])
     run_loop(engine, optimizer, lambda: (engine.backward(engine()["loss"]), engine.step()), count, options)
     if stage == "0":
         return masters

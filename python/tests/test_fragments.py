@@ -149,6 +149,8 @@ def test_fault_loads_each_fragment_that_it_affects(
     if own_fragment:
         for name, rows in select_rows(client, 2, expected).items():
             rows.copy_(select_rows(client, 2, history[-1])[name] - select_rows(client, 2, history[-2])[name] + rows)
+        for name, rows in select_rows(client, 3, expected).items():  # The steps that have missed round 3 are carried.
+            rows.copy_(select_rows(client, 3, history[-1])[name] - select_rows(client, 3, client.get_weights(1))[name] + rows)
         for name, rows in select_rows(client, own_fragment, expected).items():
             rows.copy_(select_rows(client, own_fragment, history[-1])[name])
     torch.testing.assert_close(job.model.state_dict(), expected, rtol=0, atol=0)
@@ -267,4 +269,4 @@ def test_stop_costs_a_fragment_only_the_steps_since_its_last_round(
     run_labs(nodes := start_network(INITIAL), train_lab)
     step_counts = [nodes[0].create_client().get_contributions(number)[0]["steps"] for number in range(1, 6)]
     # Of its 19 steps, the three fragments have published 19, 16 and 12.
-    assert step_counts == [4, 8, 12, 12, 11] and "up to 7 steps that are not published" in caplog.text
+    assert step_counts == [4, 8, 12, 12, 11] and "dropping up to 7 steps" in caplog.text

@@ -14,6 +14,7 @@ import peft
 import pytest
 import torch
 import transformers
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 from localnet import Node
 from pretrained import create_language_model, export_directory
 from ranks import start_ranks
@@ -65,7 +66,22 @@ def test_lightning_reports_and_keeps_only_certified_weights(start_network: Start
     assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(2)))
     assert client.get_origin(2, 0)["outcome"] == "accept"
     reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
-    assert reported == {1: pytest.approx(evaluate_round(client, 1)), 2: None}
+    assert reported == {number: pytest.approx(evaluate_round(client, number)) for number in (1, 2)}
+
+
+@pytest.mark.parametrize("ending", ["max_steps", "max_epochs", "early stopping"])
+def test_last_checkpoint_of_lightning_is_certified(start_network: StartNetwork, tmp_path: Path, ending: str) -> None:
+    nodes, module = start_network(INITIAL), RegressionModule()
+    client, others = nodes[0].create_client(), start_round(nodes[1:], 1)
+    callbacks = [jinhollow.lightning.LabCallback(client=client), ModelCheckpoint(tmp_path)]
+    callbacks += [EarlyStopping("val_loss", min_delta=1000, patience=2)] if ending == "early stopping" else []
+    limits = {"max_steps": {"max_steps": 12}, "max_epochs": {"max_epochs": 3}}.get(ending, {"max_epochs": 100})
+    trainer = lightning.Trainer(accelerator="cpu", callbacks=callbacks, logger=False, **limits)
+    trainer.fit(module, torch.utils.data.DataLoader(range(4)), torch.utils.data.DataLoader(range(1)))
+    others.result()
+    saved = torch.load(callbacks[1].best_model_path)["state_dict"]
+    assert torch.equal(flatten_weights(saved), flatten_weights(client.get_weights(1)))
+    assert client.get_contributions(1)[0]["steps"] == 12
 
 
 class AdversarialModule(lightning.LightningModule):

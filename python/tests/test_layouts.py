@@ -74,6 +74,12 @@ def check_layouts() -> None:
             }
             torch.testing.assert_close(client.update, expected, rtol=0, atol=0)
 
+    model, mesh = create_model(), distributed.init_device_mesh("cpu", (4,))
+    placements = [distributed.tensor.placement_types._StridedShard(0, split_factor=3)]
+    model[1].weight = nn.Parameter(distributed.tensor.DTensor.from_local(torch.zeros(3, 8), mesh, placements))
+    with pytest.raises(jinhollow.UnsupportedError, match=r"'1\.weight' has the placements"):
+        jinhollow.Lab(model, torch.optim.SGD(model.parameters()))
+
     stages = divide_model("pipeline stages")[:1]
     with pytest.raises(jinhollow.ModelMismatchError, match=r"'2\.bias' has shape \[3\] in the network and is not in"):
         jinhollow.Lab(stages, torch.optim.SGD(stages[0].parameters()))

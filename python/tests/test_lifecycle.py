@@ -17,6 +17,7 @@ from torch import nn
 
 import jinhollow
 from jinhollow.client import Body
+from jinhollow.shard import read_roster
 
 
 class RecordingClient(jinhollow.Client):
@@ -105,6 +106,9 @@ def test_pause_blocks_training(start_network: StartNetwork, binary: Path) -> Non
     assert step_times == []
     propose_change(binary, nodes, "--set=state=running")
     assert results.result(TIMEOUT_SECONDS)[-1].accepted
+    entries = client.get_json("/v1/ledger")["rounds"]
+    (pause,) = read_roster(client.get_network(), 0).pauses
+    assert list(pause) == [entry["round"] for entry in entries if entry["paused"]]
 
 
 @pytest.mark.parametrize("overlap", [False, True])

@@ -164,6 +164,39 @@ def test_only_training_passes_far_beyond_those_of_step_count_as_skipped_steps() 
     assert steps == [1, 1, 1, 0, 0]
 
 
+def test_passes_before_first_step_count_as_skipped_steps() -> None:
+    model, steps = nn.Linear(2, 2), []
+    Optimizers(model, torch.optim.SGD(model.parameters())).register_hooks(lambda: None, steps.append)
+    for _ in range(20):
+        model(torch.ones(2))
+    assert steps == [0, 0]
+
+
+@pytest.mark.parametrize("is_keyword", [False, True])
+def test_gradients_are_observed_after_closure(is_keyword: bool) -> None:
+    model, events = nn.Linear(2, 2), []
+    optimizer = torch.optim.SGD(model.parameters())
+    Optimizers(model, optimizer).register_hooks(
+        lambda: None, events.append, on_gradients=lambda: events.append("probe")
+    )
+
+    def compute_loss() -> float:
+        events.append("closure")
+        return 0.5
+
+    assert (optimizer.step(closure=compute_loss) if is_keyword else optimizer.step(compute_loss)) == 0.5
+    optimizer.step()
+    assert events == ["closure", "probe", 1, "probe", 1]
+
+
+def test_reset_in_graph_keeps_quantization_table() -> None:
+    model = nn.Linear(2, 2, bias=False)
+    optimizers = Optimizers(model, optimizer := DerivedOptimizer(model.parameters()))
+    state = optimizer.state[model.weight] = {"absmax1": torch.ones(1), "qmap1": torch.ones(256)}
+    optimizers.is_in_graph = True
+    assert optimizers.reset_state() == 1 and state["qmap1"].all() and not state["absmax1"].any()
+
+
 def test_unsupported_stacks_fail_before_any_request() -> None:
     model = nn.Linear(2, 2)
     optimizer = torch.optim.SGD(model.parameters())

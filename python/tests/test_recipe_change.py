@@ -27,13 +27,14 @@ from support import (
     start_thread,
 )
 from test_dataset import RecordingModule
-from test_end_states import approve_change, wait_until_agreed
+from test_end_states import approve_change, start_round, wait_until_agreed
 from torch.utils.data import DataLoader
 
 import jinhollow.huggingface
 import jinhollow.lightning
 from jinhollow import Lab, Recipe, RoundDataset, RoundScheduler
 from jinhollow.shard import Roster
+from jinhollow.waiter import find_start_round
 
 PRETRAINING = b'{"items": [0, 1000], "rate": 1}'
 FINE_TUNING = b'{"items": [5000, 5400], "rate": 0.125}'
@@ -173,3 +174,43 @@ def test_workers_load_the_items_of_each_recipe() -> None:
     dataset.set_round(8, roster, Recipe(FINE_TUNING, 8))
     later_items = [entry["item"] for entry in itertools.islice(items, 2, 302)]  # Each worker may have prefetched one.
     assert len(set(later_items)) == 300 and min(later_items) >= 5000
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize(
+    ("round_number", "rollbacks", "expected"),
+    [
+        (30, {}, 9),
+        (30, {9: 2}, 9),
+        (30, {20: 15}, 9),
+        (30, {12: 4}, 4),
+        (30, {12: 4, 25: 19}, 4),
+        (30, {12: 4, 25: 11}, 9),
+        (30, {12: 4, 25: 2}, 2),
+    ],
+)
+def test_recipe_starts_from_ancestor_of_model(round_number: int, rollbacks: dict[int, int], expected: int) -> None:
+    assert find_start_round(10, round_number, rollbacks) == expected
+
+
+@pytest.mark.parametrize("has_evaluation", [False, True])
+def test_edit_in_on_recipe_follows_load(start_network: StartNetwork, has_evaluation: bool) -> None:
+    def edit_weights(_: Recipe) -> None:
+        for lab in labs:
+            seen.append(flatten_weights(job.model))
+            with lab.edit_weights():
+                job.model[4].weight.zero_()
+
+    nodes, job, labs, seen = start_network(INITIAL), Job(), [], []
+    evaluate = (
+        (lambda model, number: seen.append(flatten_weights(model)) if number else None) if has_evaluation else None
+    )
+    client = nodes[3].create_client()
+    labs.append(job.open_lab(client, steps_per_round=2, on_recipe=edit_weights, evaluate=evaluate))
+    labs[0].recipe = Recipe(b"an earlier recipe")
+    others = start_round(nodes[:3], 1)
+    job.run_steps(2)
+    others.result(TIMEOUT_SECONDS)
+    labs[0].abort()
+    assert len(seen) == 1 + has_evaluation and all(one.equal(flatten_weights(get_weights(client, 1))) for one in seen)
+    assert not job.model[4].weight.any() and not labs[0].has_certified_weights

@@ -1,6 +1,7 @@
 """The schedule, its estimates and the weight state, against a scripted node and a simulated clock."""
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 
 import pytest
@@ -34,6 +35,7 @@ class Node:
     was_published: bool = False
     down_time: float = math.inf
     fragment_count: int = 1
+    rejected_rounds: Collection[int] = ()
     submissions: dict[int, tuple[float, int]] = field(default_factory=dict)
     """The time and the step count, by round."""
 
@@ -45,8 +47,9 @@ class Node:
         uploads = {key: self._get_upload(key, now) for key in self.submissions}
         queued = {key for key, upload in uploads.items() if upload.state == UploadState.QUEUED}
         queued |= {1} if self.is_response_lost else set()
+        reasons = dict.fromkeys(queued) | dict.fromkeys(self.rejected_rounds, "rejected")
         results = tuple(
-            RoundResult(key, key in queued, None if key in queued else "missing") for key in range(1, number)
+            RoundResult(key, not (reason := reasons.get(key, "missing")), reason) for key in range(1, number)
         )
         last_time, upload = number * PERIOD - self.lead, uploads[max(uploads)] if uploads else None
         return NodeView(open_round, last_time - self.margin, last_time, now, upload=upload, results=results)
@@ -76,7 +79,7 @@ class Loop:
     ) -> None:
         self.node, self.now, self.loads = node, start_time, []
         self.schedule = Schedule(Options(steps_per_round, overlap, close_timeout), node.fragment_count)
-        self.termination_time, self.has_changed = math.inf, True
+        self.termination_time, self.has_changed, self.load_seconds = math.inf, True, 0
         self.run_actions()
 
     @property
@@ -95,7 +98,8 @@ class Loop:
                 self.now += 0.5
             elif action == Action.LOAD:
                 self.loads += self.weights.pending_sources
-                self.weights.end_load()
+                self.now += self.load_seconds * (not self.schedule.is_evaluation_slow)
+                self.schedule.end_load(self.now)
             elif action == Action.BACK_UP:
                 self.schedule.record_backup(is_saved=True)
             elif action == Action.PUBLISH and (
@@ -314,13 +318,22 @@ CLOSE_CASES = {
         "writes its model later",
     ),
     "late deferred steps are reported": ({}, SKIPPED | {"close_timeout": 0}, 16, {1: (121, 16)}, 122, "with 16 steps"),
-    "late deferred steps go into the next round": (
+    "the timeout ends before late deferred steps get a round": (
         {},
         SKIPPED | {"close_timeout": 2.5},
         16,
-        {1: (123.5, 16), 2: (125, 16)},
-        128.5,
-        "writes",
+        {1: (123.5, 16)},
+        124.5,
+        "with 16 steps",
+    ),
+    "late steps go into the next round": ({"outcome": UploadState.LATE}, {}, 10, {1: (10, 10), 2: (125, 10)}, 245, ""),
+    "the timeout is for all rounds": (
+        {"outcome": UploadState.LATE},
+        {"close_timeout": 150},
+        10,
+        {1: (10, 10), 2: (125, 10)},
+        162,
+        "writes its model later",
     ),
     "a restart waits even for a far round": (FAR | {"was_published": True}, {}, 10, {}, 550, "with 10 steps"),
     "a restart waits for the next round": ({"was_published": True}, {}, 10, {2: (125, 10)}, 245, ""),
@@ -398,15 +411,74 @@ def test_joining_lab_trains_for_third_of_cycle() -> None:
     assert step_counts[19] == 9 * PERIOD - 18, "the steps of round 11 are deferred to that fragment's next update"
 
 
-OWN, BASE, REBASED = Source.OWN, Source.BASE, Source.STEPS_SINCE_SNAPSHOT
+@pytest.mark.parametrize("fragment_count", [1, 8])
+def test_rejected_update_is_no_divergence(fragment_count: int) -> None:
+    loop = Loop(Node(fragment_count=fragment_count, rejected_rounds=[10])).run_rounds(10)
+    assert not loop.schedule.follows_refusal
+    submissions = loop.run_rounds(20).node.submissions
+    assert list(submissions) == list(range(1, 21)) and loop.weights.dropped_step_count == 0
+    assert submissions[10 + fragment_count][1] == 2 * fragment_count * PERIOD
+
+
+def test_steps_are_carried_twice() -> None:
+    loop = Loop(Node(rejected_rounds=[2, 3, 4])).run_rounds(5)
+    assert [step_count for _, step_count in loop.node.submissions.values()] == [107, 120, 240, 360, 120]
+    assert loop.weights.dropped_step_count == 360
+
+
+def test_steps_before_gap_across_deadline_go_into_next_round() -> None:
+    loop = Loop(Node()).run_steps(100).run_steps(1, 30).run_rounds(2)
+    assert loop.node.submissions == {2: (216, 187)}
+
+
+def test_fault_costs_no_further_round_with_fragments() -> None:
+    loop = Loop(Node(fragment_count=8)).run_rounds(9).run_steps(30)
+    loop.weights.invalidate_weights("a fault")
+    assert list(loop.run_rounds(20).node.submissions) == list(range(1, 21))
+
+
+def test_steps_of_earlier_optimizers_count_as_training() -> None:
+    loop = Loop(Node())
+    while loop.schedule.round.number < 3:
+        for step_count in (None, None, None, None, 1):
+            loop.now += 1
+            loop.schedule.record_step(loop.now, step_count)
+            loop.run_actions()  # as after each batch of Lightning
+    assert list(loop.node.submissions) == [1, 2]
+
+
+@pytest.mark.parametrize("close_timeout", [None, 5, math.inf])
+def test_evaluation_that_outlasts_round_blocks_neither_updates_nor_close(close_timeout: float | None) -> None:
+    loop = Loop(Node(), close_timeout=close_timeout)
+    loop.load_seconds = 1.1 * PERIOD
+    assert list(loop.run_rounds(7).node.submissions) == [1, 3, 5, 7]
+    close_time = loop.run_steps(2).now
+    loop.close()
+    assert 9 in loop.node.submissions and loop.now - close_time < 4 * PERIOD
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_close_reports_work_of_rounds_that_did_not_move_model(is_moved: bool) -> None:
+    loop = Loop(Node(), steps_per_round=10, overlap=False).run_rounds(1)
+    if not is_moved:
+        loop.node._list_hashes = lambda _: loop.schedule.round.base_hashes
+    loop.run_rounds(4).close()
+    assert (loop.schedule.has_dropped_last_steps, loop.weights.dropped_step_count) == (
+        not is_moved,
+        30 * (not is_moved),
+    )
+
+
+OWN, BASE, REBASED, CARRIED = Source.OWN, Source.BASE, Source.STEPS_SINCE_SNAPSHOT, Source.STEPS_SINCE_PREVIOUS_BASE
 
 
 @pytest.mark.parametrize(
     ("base_hashes", "ending", "expected_sources", "expected_step_counts"),
     [
         ("aBc", Ending.SUBMITTED, [OWN, REBASED, OWN], [13, 3, 13]),
-        ("aBC", Ending.SUBMITTED, [OWN, REBASED, BASE], [13, 3, 0]),
-        ("abC", Ending.SUBMITTED, [OWN, OWN, BASE], [13, 3, 0]),
+        ("aBC", Ending.SUBMITTED, [OWN, REBASED, CARRIED], [13, 3, 13]),
+        ("abC", Ending.SUBMITTED, [OWN, OWN, CARRIED], [13, 3, 13]),
+        ("aBc", Ending.MISSED, [OWN, CARRIED, OWN], [13, 13, 13]),
         ("aBc", Ending.DISCARDED, [BASE, BASE, BASE], [0, 0, 0]),
     ],
 )
@@ -439,7 +511,10 @@ def create_trained_state(*, has_snapshot: bool, later_step_count: int) -> Weight
         (True, 0, "second", Ending.SUBMITTED, (Source.BASE, 0, 0)),
         (True, 3, "second", Ending.SUBMITTED, (Source.STEPS_SINCE_SNAPSHOT, 3, 3)),
         (True, 3, "first", Ending.SUBMITTED, (Source.OWN, 3, 13)),
-        (False, 0, "second", Ending.MISSED, (Source.BASE, 0, 0)),
+        (False, 0, "second", Ending.MISSED, (CARRIED, 10, 10)),
+        (True, 3, "second", Ending.MISSED, (CARRIED, 13, 13)),
+        (True, 3, "second", Ending.UNMOVED, (CARRIED, 3, 13)),
+        (True, 3, "second", Ending.UNKNOWN, (REBASED, 3, 3)),
         (False, 0, "first", Ending.MISSED, (Source.OWN, 10, 10)),
         (False, 3, "second", Ending.POSTPONED, (Source.STEPS_SINCE_PREVIOUS_BASE, 13, 13)),
         (True, 3, "second", Ending.POSTPONED, (Source.STEPS_SINCE_PREVIOUS_BASE, 13, 13)),
@@ -453,7 +528,7 @@ def test_source_of_load(
 ) -> None:
     weights = create_trained_state(has_snapshot=has_snapshot, later_step_count=later_step_count)
     weights.adopt_bases([base_hash], 0, ending)
-    assert (*weights.pending_sources, weights.step_count, weights.fragments[0].training_seconds) == expected
+    assert (*weights.pending_sources, weights.step_count, weights.fragments[0].training_periods) == expected
     assert (weights.contents == Contents.CERTIFIED) == (expected[0] == Source.BASE)
 
 

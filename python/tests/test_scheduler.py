@@ -13,6 +13,8 @@ from regression import INITIAL, Job
 from support import TIMEOUT_SECONDS, StartNetwork
 from test_end_states import approve_change, start_round, wait_until_agreed
 from test_frameworks import TrainerModule
+from torch.distributed import checkpoint
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, set_optimizer_state_dict
 
 import jinhollow.huggingface
 import jinhollow.lightning
@@ -80,6 +82,7 @@ def test_late_lab_follows_steps_and_rollback(start_network: StartNetwork, binary
     lab.abort()
     assert factors == [0.25, 0.25, 0.5]
     assert [nodes[0].create_client().get_model_step_count(number) for number in range(3)] == [0, 1, 2]
+    assert [nodes[3].create_client().get_rollbacks(number) for number in (2, 3)] == [{}, {3: 1}]
 
 
 def train_after_first_round(stack: str) -> list[float]:
@@ -110,3 +113,17 @@ def test_callback_finds_scheduler(start_network: StartNetwork, tmp_path: Path, s
     start_round(nodes[:3], 2)
     with start_ranks(nodes[3], tmp_path, 1, train_after_first_round, stack) as wait_for_ranks:
         assert wait_for_ranks() == [[0.5, 0.5, 0.25]]
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize("is_created_first", [False, True])
+def test_distributed_checkpoint_keeps_initial_rate(tmp_path: Path, is_created_first: bool) -> None:
+    earlier, job = Job(), Job()
+    RoundScheduler(earlier.optimizer, lambda _: 0.25).set_progress(1)
+    earlier.run_steps(1)
+    checkpoint.save(get_optimizer_state_dict(earlier.model, earlier.optimizer), checkpoint_id=tmp_path, no_dist=True)
+    scheduler = RoundScheduler(job.optimizer, lambda _: 0.5) if is_created_first else None
+    checkpoint.load(state := get_optimizer_state_dict(job.model, job.optimizer), checkpoint_id=tmp_path, no_dist=True)
+    set_optimizer_state_dict(job.model, job.optimizer, state)
+    (scheduler or RoundScheduler(job.optimizer, lambda _: 0.5)).set_progress(2)
+    assert [one.optimizer.param_groups[0]["lr"] for one in (earlier, job)] == [0.003 / 4, 0.003 / 2]

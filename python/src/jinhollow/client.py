@@ -158,6 +158,11 @@ class Client:
         """Return the number of outer steps from which the model of a finalized round descends."""
         return int(self.get_json(f"/v1/rounds/{round_number}/progress")["step_count"])
 
+    def get_rollbacks(self, round_number: int) -> dict[int, int]:
+        """Return the target of each rollback up to a finalized round, by the round that ended with it."""
+        rollbacks = self.get_json(f"/v1/rounds/{round_number}/progress").get("rollbacks", [])
+        return {rollback["agreed_round"]: rollback["target_round"] for rollback in rollbacks}
+
     def publish_update(self, round_number: int, update: Body) -> str:
         """Queue base minus trained weights, as safetensors, and return the payload hash. A retry is idempotent."""
         result = _decode_json(self._send("PUT", f"/v1/rounds/{round_number}/update", update))
@@ -201,11 +206,12 @@ class Client:
             with error:
                 _check_header(cast(HTTPResponse, error.fp))
                 content = error.read()
-            if error.headers.get_content_type() != "application/json":
-                text = content.decode(errors="replace").strip()[:200]
-                raise ApiError(error.code, "unknown", f"{method} {request.full_url}: {text}") from None
-            document = _decode_json(content)
-            raise ApiError(error.code, document["code"], document["message"]) from None
+            document = _decode_json(content) if error.headers.get_content_type() == "application/json" else None
+            match document:
+                case {"code": str(code), "message": str(message)}:
+                    raise ApiError(error.code, code, message) from None
+            text = content.decode(errors="replace").strip()[:200]  # The response is not the node's, but a proxy's.
+            raise ApiError(error.code, "unknown", f"{method} {request.full_url}: {text}") from None
         except OSError as error:
             error.add_note(f"The request was {method} {request.full_url}.")
             raise

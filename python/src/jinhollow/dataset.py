@@ -15,7 +15,7 @@ from jinhollow.shard import Roster
 _FEISTEL_ROUND_COUNT = 4
 _MAX_WORKER_COUNT = 1024
 _MAX_RECIPE_BYTES = 1 << 20
-_HEADER_LENGTH = 6
+_HEADER_LENGTH = 7
 
 
 def permute_index(index: int, count: int, key: str) -> int:
@@ -64,9 +64,9 @@ class RoundDataset(IterableDataset[Any]):
             raise ValueError(f"items_per_round is {round_size}, expected 1 to the {item_count} of items")
         if self._ranks != (None, None) and (rank is None or not 0 <= rank < (rank_count or 0)):
             raise ValueError(f"rank is {rank} and rank_count is {rank_count}, expected 0 <= rank < rank_count")
-        # In memory that a rank shares with its workers: the round, the share's start and stop, and the recipe's length,
-        # first_round and first_step_count. Then for each worker its last round and
-        # the number of its items in that round, so that a new iterator continues the share.
+        # In memory that a rank shares with its workers: the round, the share's start and stop, the recipe's earlier
+        # running rounds, and its length, first_round and first_step_count. Then for each worker its last round and the
+        # number of its items in that round, so that a new iterator continues the share.
         self._share: torch.Tensor | None = None
         self._given_rank_count, self._has_shared_batches = rank_count, False
 
@@ -97,7 +97,8 @@ class RoundDataset(IterableDataset[Any]):
             self._recipe_bytes = torch.empty(byte_count, dtype=torch.uint8, device="cpu").share_memory_()
         if share:  # A removed lab still loads its last model.
             self._share[0] = 0  # A reader waits while the round is 0.
-            header = [share.start, share.stop, len(recipe.content), recipe.first_round, recipe.first_step_count]
+            header = [share.start, share.stop, roster.count_running_rounds(range(recipe.first_round, round_number))]
+            header += [len(recipe.content), recipe.first_round, recipe.first_step_count]
             self._share[1:_HEADER_LENGTH].numpy()[:] = header
             self._recipe_bytes.numpy()[: len(recipe.content)] = memoryview(recipe.content)
             self._share[0] = round_number
@@ -125,12 +126,12 @@ class RoundDataset(IterableDataset[Any]):
         progress = self._share[_HEADER_LENGTH:].view(-1, 2)[worker_index].numpy()
         while True:
             round_number = int(self._share[0])
-            start, stop, byte_count, first_round, first_step_count = self._share[1:_HEADER_LENGTH].tolist()
+            start, stop, round_count, byte_count, first_round, first_step_count = self._share[1:_HEADER_LENGTH].tolist()
             recipe = Recipe(self._recipe_bytes[:byte_count].numpy().tobytes(), first_round, first_step_count)
             if not round_number or int(self._share[0]) != round_number:
                 continue
             self._switch_recipe(recipe)
-            epoch, round_index = divmod(round_number - first_round, len(self._items) // self._round_size)
+            epoch, round_index = divmod(round_count, len(self._items) // self._round_size)
             while int(self._share[0]) == round_number:
                 item_count = int(progress[1]) if progress[0] == round_number else 0
                 progress[:] = round_number, item_count + 1

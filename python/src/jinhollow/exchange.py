@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 import torch
@@ -22,7 +23,7 @@ from jinhollow.messages import Round
 from jinhollow.monitor import Checksums, WeightMonitor
 from jinhollow.optimizers import Optimizers
 from jinhollow.replicas import Replicas
-from jinhollow.replication import ReplicaCheck, check_experts
+from jinhollow.replication import ReplicaCheck, check_layouts
 from jinhollow.reporter import logger
 from jinhollow.tensors import (
     Tensors,
@@ -53,7 +54,15 @@ class Load:
     backup_flags: Sequence[bool]
     """Whether the backup is still needed."""
     follows_refusal: bool
-    """Whether the last update was invalid, rejected, or clipped to almost nothing."""
+    """Whether the last update was invalid, or clipped to almost nothing."""
+    skips_evaluation: bool
+    has_dropped_last_steps: bool
+    dropped_step_count: int
+
+    @property
+    def is_replacement(self) -> bool:
+        """Whether the load keeps none of the present values."""
+        return set(self.sources) <= {Source.BASE, Source.BACKUP}
 
 
 @dataclass(frozen=True)
@@ -117,7 +126,7 @@ class WeightExchange:
         trained = declared.list_trained_parameters()
         others = {key: one for key, one in (declared.shared | declared.local).items() if not one.is_buffer}
         parameters = trained | declared.get_tensors(others)
-        self._control.call_deferred(check_experts, declared.get_tensors(declared.shared | declared.frozen))
+        self._control.call_deferred(check_layouts, declared.get_tensors(declared.shared | declared.frozen))
         masters = self._control.call_deferred(MasterWeights, parameters, optimizers.members, options.master_weights)
         self._control.raise_deferred_error()
         assert masters
@@ -145,11 +154,13 @@ class WeightExchange:
         self._job, self._load_number = _Job(), 0
         self._local_tensors = LocalTensors(declared.local, self._control)
         self._monitor = WeightMonitor(trained)
+        self._averaged_keys = [key for key, spec in declaration.specs.items() if spec.kind == Kind.AVERAGED]
         keys = [key for key, spec in declaration.specs.items() if spec.kind == Kind.TRAINED]
         self._replica_check = ReplicaCheck(list(filter(replicas.is_replicated, keys)), trained, self._control)
         self._loaded_checksums: Checksums | None = None
         self._has_diverged = False  # since the last load
         self._edit_depth = 0
+        self._is_edited = False  # since the last write of a load
         self._stall_seconds = network["round_period_seconds"] / 2
         self._step_time: float | None = None
         self._stall_time = math.inf  # of the first forward pass that counted as a skipped step
@@ -198,7 +209,7 @@ class WeightExchange:
         self._replicas.reshard()
         self._record_start()
         self._masters.begin_edit()
-        self._edit_depth += 1
+        self._edit_depth, self._is_edited = self._edit_depth + 1, True
         try:
             with torch.no_grad():
                 yield
@@ -212,6 +223,7 @@ class WeightExchange:
         """Copy a round's fragment to the snapshot, and report whether a parameter differs from its base."""
         self._check_module(self._check_frozen_tensors)
         self._report_faults(must_wait=True)
+        self._restore_averaged_tensors()
         index, shards = round_number % len(self.fragments), self._get_shards()
 
         def copy_fragment() -> bool:
@@ -244,9 +256,10 @@ class WeightExchange:
     @contextmanager
     def load_weights(self, load: Load, *, is_new_round: bool) -> Iterator[None]:
         """Write the shared tensors. The block, which may use hold_certified_weights, precedes the checks of the result."""
-        round_number, follows_refusal = load.round.number, load.follows_refusal
-        is_replaced = set(load.sources) <= {Source.BASE, Source.BACKUP}
+        round_number, follows_refusal, is_replaced = load.round.number, load.follows_refusal, load.is_replacement
         if load.number != self._load_number:
+            if not is_replaced:
+                self._restore_averaged_tensors()
             self._control.call_deferred(self._plan_load, load)
         self._check_module()
         self._report_faults(must_wait=True, is_replaced=is_replaced)
@@ -254,17 +267,20 @@ class WeightExchange:
         self._reset_state(round_number, follows_refusal and is_new_round)
         earlier_sample = None if all(map(is_builtin, self._optimizers.members)) else self._monitor.read_sample()
         self._run_job(self._job)
+        self._is_edited = False
         yield
-        self._loaded_checksums = self._monitor.extend_checksums(self._get_shared_tensors())
+        checksums = self._monitor.extend_checksums(self._get_shared_tensors())
+        self._loaded_checksums = None if self._is_edited else checksums
         self._monitor.record_load(earlier_sample)
         self._replica_check.record_load()
-        key = None if is_replaced else self._loaded_checksums.find_nonfinite_key()
+        key = None if is_replaced else checksums.find_nonfinite_key()
         self._share_fault(key and f"tensor {key!r} is not finite")
 
     @contextmanager
     def hold_certified_weights(self, load: Load) -> Iterator[None]:
         """Run the block in evaluation mode on the bases. It is for the first load of a round, and uses the snapshot."""
-        indexes = [index for index, source in enumerate(load.sources) if source != Source.BASE]
+        is_edited = self._control.find_maximum(self._is_edited)
+        indexes = [index for index, source in enumerate(load.sources) if source != Source.BASE or is_edited]
         saved: list[Copy] = list(self._bases)
 
         def save_fragments(shards: Tensors) -> Callable[[], None]:
@@ -434,6 +450,16 @@ class WeightExchange:
                 message = "the network's values have replaced those of frozen buffers such as %r; local=[%r] keeps them"
                 logger.warning(message, key, key)
         self._frozen_checksums = Checksums(frozen)
+
+    def _restore_averaged_tensors(self) -> None:
+        """Load the base of those that are not finite. A batch whose step is skipped still changes the statistics."""
+        tensors = self._get_shared_tensors() if self._averaged_keys else {}
+        flags = [key in tensors and not is_finite(tensors[key]) for key in self._averaged_keys]
+        if keys := set(compress(self._averaged_keys, self._control.find_maxima([*flags]) if flags else [])):
+            if self._control.is_leader:
+                logger.warning("restored the certified values of %r, which was not finite", min(keys))
+            entries = zip(self.fragments, self._bases, strict=True)
+            self._run_job(_Job([_Write(one, base) for part, base in entries for one in part.pieces if one.key in keys]))
 
     def _reset_state(self, round_number: int, was_refused: bool) -> None:
         # The second moments of a loss spike would shrink the steps of many later rounds, and quantized state is opaque.

@@ -41,7 +41,6 @@ from jinhollow.weightstate import Contents
 _EVALUATION_ERROR_SECONDS = 30.0
 # The time that a program's own handler has to stop the loop. That of transformers waits 3 s before its checkpoint.
 _HANDLER_SECONDS = 4.0
-_MAX_TOKEN_COUNT = 2**40
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
 Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
@@ -112,10 +111,10 @@ class Lab:
         scheduler: A RoundScheduler, or one per optimizer, which then follows the certified progress.
         probe: Score the other labs' updates with this lab's gradients, which defends the model against poison. It
             takes 1 byte of host memory per parameter. A lab loses nothing without it.
-        close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
+        close_timeout: The seconds for which close() waits for certified models, in all. An upload that makes progress
             does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
-        on_recipe: Called on every rank with the Recipe of the first round, and before the first step of each other one.
+        on_recipe: Called on every rank with the Recipe of the first round and with each other one, after its load.
             Without it, or a dataset or scheduler that follows the recipe, a change raises RecipeChangedError.
         model_directory: The Hugging Face directory with the tokenizer, if `model` was not loaded from it.
         client: The node's API. The default is configured by environment variables; see Client.
@@ -157,6 +156,8 @@ class Lab:
         """The round whose base model was loaded last."""
         self.published_round = 0
         """The last round for which a step took an update, or 0."""
+        self.dropped_step_count = 0
+        """The steps that no certified model will have, as of the last load. With fragments, the most of any one."""
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
         self.recipe: Recipe | None = None
@@ -178,7 +179,7 @@ class Lab:
         self._transfers: Transfers | None = None
         self._load: Load | None = None  # until it is complete
         self._state, self._activity = _State.OPEN, _Activity.NONE
-        self._exit_time = 0.0
+        self._exit_time, self._has_dropped_last_steps = 0.0, False
         watcher.add_owner(self._close_after_signal)
         try:
             waiter = wait_until_current(self._control, client)
@@ -284,8 +285,8 @@ class Lab:
     def close(self) -> bool:
         """Publish the last steps, wait for their round, and leave the newest certified weights in the model.
 
-        Returns has_certified_weights. It is false if no certified model has any work of this Lab's lifetime: the model
-        then keeps its own weights. A call from within `evaluate` does nothing.
+        Returns False if it has dropped steps, or unless has_certified_weights. If no certified model has any work of
+        this Lab's lifetime, the model keeps its own weights. A call from within `evaluate` does nothing.
         """
         if self._activity != _Activity.EVALUATION:
             try:
@@ -297,10 +298,11 @@ class Lab:
                 self._exit_after_error()
                 raise
             self.abort()
-        return self.has_certified_weights
+        return self.has_certified_weights and not self._has_dropped_last_steps
 
     def abort(self) -> None:
         """Detach from the model, the optimizer and the node at once, and leave the weights as they are."""
+        self._warn_of_unpublished_steps()
         self._state = _State.DETACHED
         atexit.unregister(self._close_at_exit)
         while self._hooks:
@@ -325,6 +327,13 @@ class Lab:
     def _close_at_exit(self) -> None:
         if watcher.poll_signal():  # Otherwise a later atexit handler may call close().
             self._exit_after_error()
+        self._warn_of_unpublished_steps()
+
+    def _warn_of_unpublished_steps(self) -> None:
+        if self._leader and self._state != _State.DETACHED and (step_count := self._leader.schedule.weights.step_count):
+            logger.warning(
+                "round %d: %d steps are not published, because close() was not called", self.round, step_count
+            )
 
     def _exit_after_error(self) -> None:
         try:
@@ -457,9 +466,10 @@ class Lab:
         sums = self._control.compute_sums([float(self._loss_sum), self._loss_count, float(self._token_count)])
         loss = sums[0] / sums[1] if sums[1] else math.nan
         report = {"training_loss": loss} if math.isfinite(loss) else {}
-        if 0 < sums[2] <= _MAX_TOKEN_COUNT:  # The node would refuse the update.
-            report["tokens"] = int(sums[2])
-        self._call_leader(Leader.submit_snapshot, has_changed, report)
+        self._call_leader(Leader.submit_snapshot, has_changed, report | {"tokens": sums[2]})
+        self._clear_report()
+
+    def _clear_report(self) -> None:
         self._loss_sum, self._loss_count, self._token_count = 0.0, 0, 0
 
     def _check_selected_shard(self) -> None:
@@ -474,10 +484,13 @@ class Lab:
     def _load_model(self) -> None:
         self._load = load = self._control.broadcast_object(self._leader.describe_load() if self._leader else self._load)
         assert load
+        self.dropped_step_count, self._has_dropped_last_steps = load.dropped_step_count, load.has_dropped_last_steps
+        if load.is_replacement and self._loaded_round:
+            self._clear_report()
         is_new_round, error = self.round > self._loaded_round, None
-        if is_new_round:
-            self._follow_round(load.round)
         with self._exchange.load_weights(load, is_new_round=is_new_round):
+            if is_new_round:
+                self._follow_round(load.round)
             if is_new_round and self._evaluate and self._state == _State.OPEN:
                 error = self._evaluate_model(self._evaluate, load)
         self._call_leader(Leader.end_load)  # After a deferred error, the load counts as interrupted.
@@ -515,6 +528,11 @@ class Lab:
 
     def _evaluate_model(self, evaluate: Callable[[nn.Module, int], Evaluation], load: Load) -> BaseException | None:
         """Return the exception that this rank raises once the load is complete."""
+        if load.skips_evaluation:
+            if self._leader:
+                message = "round %d: skipping evaluate until this lab has published, because it outlasts a round"
+                logger.warning(message, self.round)
+            return None
         metrics, error = {}, None
         with self._exchange.hold_certified_weights(load):
             try:

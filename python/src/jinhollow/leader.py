@@ -57,9 +57,12 @@ class Leader:
             round=self.schedule.round,
             sources=weights.pending_sources,
             base_numbers=[base.number for base in self.schedule.view.bases],
-            backup_flags=[fragment.backup_seconds is not None for fragment in weights.fragments],
+            backup_flags=[fragment.backup is not None for fragment in weights.fragments],
             follows_refusal=self.schedule.follows_refusal,
+            skips_evaluation=self.schedule.is_evaluation_slow,
+            has_dropped_last_steps=self.schedule.has_dropped_last_steps,
+            dropped_step_count=weights.dropped_step_count,
         )
 
     def end_load(self) -> None:
-        self.schedule.weights.end_load()
+        self.schedule.end_load(time.monotonic())

@@ -1,6 +1,8 @@
 """A callback for lightning.Trainer."""
 
 import signal
+from collections.abc import Callable
+from functools import partial
 from typing import Any, cast
 
 import torch
@@ -23,6 +25,17 @@ def _adapt_signal_handler(trainer: Trainer) -> None:
         handlers[:] = [handler for handler in handlers if handler != connector._sigterm_notifier_fn]
 
 
+def _stops_early(trainer: Trainer) -> bool:
+    return trainer.should_stop and trainer.fit_loop._can_stop_early
+
+
+def _is_last_batch(trainer: Trainer) -> bool:
+    """Call it at the end of a training batch."""
+    is_last_epoch = 0 <= (trainer.max_epochs or -1) <= trainer.current_epoch + 1
+    is_complete = is_last_epoch and trainer.fit_loop.epoch_loop._num_ready_batches_reached()
+    return is_complete or 0 <= trainer.max_steps <= trainer.global_step or _stops_early(trainer)
+
+
 class LabCallback(BaseCallback, Callback):
     """Makes Trainer.fit() this lab's part of a federated run. It takes the keyword arguments of jinhollow.Lab.
 
@@ -32,6 +45,7 @@ class LabCallback(BaseCallback, Callback):
     """
 
     _has_validated_certified_weights = False
+    _trainer: Trainer | None = None
 
     def on_fit_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         # Lightning starts to iterate before on_train_start.
@@ -57,6 +71,17 @@ class LabCallback(BaseCallback, Callback):
         self._open_lab(pl_module, trainer.optimizers, schedulers, log_metrics)
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1
+        if self._trainer is not trainer:  # No hook of a callback comes between EarlyStopping and ModelCheckpoint.
+            self._trainer = trainer
+            cast(Any, trainer).save_checkpoint = partial(self._save_checkpoint, trainer, trainer.save_checkpoint)
+
+    def _save_checkpoint(
+        self, trainer: Trainer, save_checkpoint: Callable[..., None], *args: Any, **kwargs: Any
+    ) -> None:
+        batches: Any = trainer.fit_loop.epoch_loop.batch_progress.current
+        if self.lab and batches.processed == batches.ready and _stops_early(trainer):
+            self.lab.close()
+        save_checkpoint(*args, **kwargs)
 
     def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
         assert self.lab
@@ -76,6 +101,8 @@ class LabCallback(BaseCallback, Callback):
         if self.lab.has_run_ended:
             # Lightning ignores should_stop below these minima.
             trainer.should_stop, trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = True, 0, None
+        if _is_last_batch(trainer):  # The last validation and checkpoint then have the certified weights.
+            self.lab.close()
 
     def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._has_validated_certified_weights = True

@@ -12,15 +12,18 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.control import ControlGroup
+from jinhollow.monitor import Checksums
 from jinhollow.optimizers import reset_optimizer_state
 from jinhollow.reporter import logger
-from jinhollow.tensors import References, get_local_shard, is_finite, supports_arithmetic
+from jinhollow.tensors import References, Tensors, allow_inplace_update, get_local_shard, is_finite, supports_arithmetic
 
 # A parameter has grown if its largest magnitude exceeds both this multiple of a backup's, and a minimum.
 _MAX_GROWTH_FACTOR = 10
 _MIN_GROWN_MAGNITUDE = 1.0
 # The minimum for the older backup is higher, because an accepted round may have trained a parameter from zero since.
 _MIN_DIVERGED_MAGNITUDE = 100.0
+# A larger frozen parameter, such as a teacher's, is backed up only once a round has changed it.
+_MAX_CONSTANT_ELEMENTS = 1 << 18
 
 _hooks: OrderedDict[int, Callable[[Optimizer], None]] = OrderedDict()
 
@@ -41,19 +44,17 @@ def _compute_max_magnitude(tensor: torch.Tensor) -> float:
 
 
 class LocalTensors:
-    """Host copies of this rank's part of the local buffers and trainable parameters, from the last two backups."""
+    """Host copies of this rank's part of the local tensors. The trainable parameters have two backups."""
 
     def __init__(self, references: References, control: ControlGroup) -> None:
         self._control = control
         self._keys = {reference.tensor: key for key, reference in references.items() if not reference.is_buffer}
         self._copies: dict[torch.Tensor, deque[torch.Tensor]] = {}
         self._optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
-        self._buffer_copies = {
-            key: (reference, get_local_shard(tensor).detach().to("cpu", copy=True))
-            for key, reference in references.items()
-            if reference.is_buffer and supports_arithmetic(tensor := reference.tensor) and not tensor.is_meta
-            if is_finite(tensor)
-        }
+        self._untrained = {key: one for key, one in references.items() if one.is_buffer or not one.tensor.requires_grad}
+        self._untrained_copies: Tensors = {}
+        self._checksums: dict[str, Checksums] = {}  # of the large parameters that have never changed
+        self._recover_untrained_values(0)
 
     def register_hooks(self) -> list[RemovableHandle]:
         """Find the optimizers that train the parameters, which Lab may not get."""
@@ -66,11 +67,7 @@ class LocalTensors:
 
     def recover_values(self, round_number: int, follows_refusal: bool) -> None:
         """Restore the tensors if they have diverged on any rank, and back them up otherwise."""
-        for key, (reference, copy) in self._buffer_copies.items():
-            tensor = getattr(*reference, None)
-            if tensor is not None and (shard := get_local_shard(tensor)).shape == copy.shape and not is_finite(shard):
-                shard.detach().copy_(copy)
-                logger.warning("round %d: restored local buffer %r, which was not finite", round_number, key)
+        self._recover_untrained_values(round_number)
         find_maximum = self._control.find_maximum
         has_grown = follows_refusal and find_maximum(self._has_grown(-1, _MIN_GROWN_MAGNITUDE) or self._has_diverged())
         cause = "grew in a round whose update was refused" if has_grown else "was not finite"
@@ -87,6 +84,25 @@ class LocalTensors:
         if count := reset_optimizer_state(self._optimizers, lambda state: not has_grown and all(map(is_finite, state))):
             message = "round %d: reset the optimizer's state of %d local parameters, because a value %s"
             logger.warning(message, round_number, count, cause)
+
+    def _recover_untrained_values(self, round_number: int) -> None:
+        """Restore each buffer and frozen parameter that is not finite, and back up the others."""
+        for key, reference in self._untrained.items():
+            tensor, copy = getattr(*reference, None), self._untrained_copies.get(key)
+            if tensor is None or tensor.is_meta or not supports_arithmetic(tensor) or tensor in self._copies:
+                continue
+            shard = get_local_shard(tensor).detach()
+            if not is_finite(shard):
+                if copy is not None and copy.shape == shard.shape:
+                    with allow_inplace_update(shard):
+                        shard.copy_(copy)
+                    logger.warning("round %d: restored local tensor %r, which was not finite", round_number, key)
+            elif copy is not None or reference.is_buffer or shard.numel() <= _MAX_CONSTANT_ELEMENTS:
+                self._untrained_copies[key] = shard.to("cpu", copy=True)
+            elif key not in self._checksums:
+                self._checksums[key] = Checksums({key: shard})
+            elif self._checksums[key].compare_tensors({key: shard}):
+                self._untrained_copies[key] = shard.to("cpu", copy=True)
 
     def _has_diverged(self) -> bool:
         return self._has_grown(0, _MIN_DIVERGED_MAGNITUDE)

@@ -1,28 +1,51 @@
-"""Checks that the ranks which have a tensor under one name and shape train the same tensor.
+"""Checks that the ranks hold the parts of each tensor that its name, its shape and its placements suggest.
 
-A load copies rank 0's values to the others, and only those are published.
+Only one replica is published, and a load copies it to the others.
 """
 
 import math
 from collections.abc import Sequence
+from typing import Any, cast
 
 import torch
 
 from jinhollow.control import ControlGroup
 from jinhollow.errors import UnsupportedError
-from jinhollow.tensors import Tensors, get_local_shard, is_plain, supports_arithmetic
+from jinhollow.tensors import Tensors, get_local_shard, is_plain, is_sharded, locate_shard, supports_arithmetic
 
 _SAMPLE_ELEMENTS = 64
 
 
-def check_experts(tensors: Tensors) -> None:
-    """Raise UnsupportedError for expert parallelism, in which DeepSpeed and Megatron number the experts per rank."""
+def check_layouts(tensors: Tensors) -> None:
+    """Raise UnsupportedError unless each tensor is a replica, or a shard that locate_shard describes."""
     for key, tensor in tensors.items():
+        if is_sharded(tensor) and not _has_one_box(tensor):
+            raise UnsupportedError(
+                f"tensor {key!r} has the placements {cast(Any, tensor).placements}, with which a rank's shard is not one "
+                "block of its values; use plain shards, such as the tensor-parallel style colwise for packed_colwise"
+            )
+        # DeepSpeed and Megatron number the experts per rank.
         if getattr(tensor, "allreduce", True) is False and getattr(tensor, "group_name", None) != "ep_size_1":
             raise UnsupportedError(
                 f"tensor {key!r} is another expert on each rank, and expert parallelism with plain tensors is not "
                 "supported; set ep_size=1, or shard the experts as a DTensor"
             )
+
+
+def _has_one_box(tensor: Any) -> bool:
+    if any(placement.is_partial() for placement in tensor.placements):
+        return False
+    box, mesh = locate_shard(tensor)[1], tensor.device_mesh
+    for dimension in {placement.dim for placement in tensor.placements if hasattr(placement, "split_factor")}:
+        indexes = torch.arange(tensor.shape[dimension], device="cpu").view(*[1] * dimension, -1)
+        for placement, shard_count, index in zip(tensor.placements, mesh.shape, mesh.get_coordinate(), strict=True):
+            if getattr(placement, "dim", None) == dimension:
+                indexes = placement._split_tensor(indexes, shard_count, with_padding=False)[0][index]
+        if indexes.flatten().tolist() != list(
+            range(box.offsets[dimension], box.offsets[dimension] + box.size[dimension])
+        ):
+            return False
+    return True
 
 
 class ReplicaCheck:

@@ -26,6 +26,9 @@ _TERMINATION_SECONDS = 3.0
 _MAX_CONFIRMATION_AGE_SECONDS = 2.0
 # The audit accepts any norm, so an update that keeps less of it counts as refused: it may be a divergence.
 _MIN_CLIP_FACTOR = 1 / 32
+# close() publishes in this many rounds after its first: one for the steps that wait for it, and one after a loss.
+_MAX_CLOSING_ROUND_COUNT = 2
+_MAX_TOKEN_COUNT = 2**40  # The node refuses an update with more.
 
 
 @dataclass(frozen=True)
@@ -45,7 +48,7 @@ class Action(enum.IntEnum):
     PUBLISH = 2
     """Take a snapshot, and call record_snapshot."""
     LOAD = 3
-    """Write WeightState.pending_sources, and call WeightState.end_load."""
+    """Write WeightState.pending_sources, and call end_load."""
     BACK_UP = 4
     """Save the snapshot, which only this lab keeps and a fault would discard, and call record_backup."""
     FAIL = 5
@@ -86,52 +89,76 @@ class Schedule:
         self.submission: Submission | None = None
         """The last one, which may be that of an earlier round."""
         self.follows_refusal = False
-        """Whether the update before the present load was invalid, rejected, or clipped below _MIN_CLIP_FACTOR."""
+        """Whether the update before the present load was invalid, or clipped below _MIN_CLIP_FACTOR."""
+        self.is_evaluation_slow = False
+        """Whether a load since the last update has left its round no time for training."""
         self._options, self.weights, self._steps = options, WeightState(fragment_count), StepEstimate()
         self._step_start_time: float | None = None
         self._has_stepped = False
+        self._partial_seconds = 0.0  # of the steps that await a later optimizer's
         self._has_new_step = False  # since the last CONTINUE or load
         self._has_round_work = False  # Whether the loop has asked for work in the present round.
         self._backup_round, self._was_deferred = 0, False  # The latter describes `submission`.
-        self._snapshot_time = self._close_time = self._termination_time = math.inf
+        self._snapshot_time = self._close_time = self._termination_time = self._load_time = math.inf
+        self._cycle_start_round = 1  # Training has last started from the certified weights in it, except to join.
+        self._closing_round_count, self._closing_upload_seconds = 0, 0.0  # of the rounds that close() has left
+        self._dropped_counts: list[int] = []  # by fragment, before closing
 
     @property
     def round(self) -> Round:
         assert self.view.round
         return self.view.round
 
+    @property
+    def has_dropped_last_steps(self) -> bool:
+        """Whether every fragment has dropped steps since closing began."""
+        entries = zip(self.weights.fragments, self._dropped_counts, strict=False)
+        return bool(self._dropped_counts) and all(fragment.dropped_step_count > count for fragment, count in entries)
+
     def record_step(self, now: float, step_count: int | None) -> None:
         """Optimizers.register_hooks describes `step_count`."""
         seconds = 0.0
+        if self._step_start_time is not None:
+            self._partial_seconds, self._step_start_time = self._partial_seconds + now - self._step_start_time, now
         if step_count is not None and self._step_start_time is not None:
             is_late = self.update != Update.SUBMITTED and now >= self.view.last_publish_time
-            seconds = now - self._step_start_time
+            seconds, self._partial_seconds = self._partial_seconds, 0
             seconds = self._steps.record_step(seconds, self.round.number, self.round.period_seconds, is_late=is_late)
             seconds = seconds if self._has_stepped else 0  # A job's first step may include a compilation.
-            self._step_start_time, self._has_stepped = now, True
-        self.weights.record_steps(step_count or 0, seconds)
+            self._has_stepped = True
+        self.weights.record_steps(step_count or 0, seconds and seconds / self.round.period_seconds)
         self._has_new_step = self._has_round_work = True
 
     def record_snapshot(self, now: float, report: Mapping[str, float], *, has_changed: bool) -> Submission | None:
         """Return the message for the synchronizer, or None if the snapshot is invalid or equals the base."""
         index = self.round.fragment_index
         if self.weights.contents == Contents.INVALID or not has_changed:
-            self.weights.forget_steps(index)
+            self.weights.record_unchanged_snapshot(index)
             return None
+        token_count = int(report.get("tokens", 0)) + self.weights.carried_token_count
+        report = {name: value for name, value in report.items() if name != "tokens"}
+        report |= {"tokens": token_count} if 0 < token_count <= _MAX_TOKEN_COUNT else {}
         self.submission = Submission(self.round.number, self.weights.fragments[index].step_count, report)
-        self._was_deferred = self.update != Update.PENDING
+        self._was_deferred, self.is_evaluation_slow = self.update != Update.PENDING, False
         self.update, self._snapshot_time = Update.SUBMITTED, now
-        self.weights.record_snapshot(index)
+        self.weights.record_snapshot(index, int(report.get("tokens", 0)))
         if self.phase == Phase.CLOSING:
             self.phase = Phase.DRAINING
         return self.submission
 
+    def end_load(self, now: float) -> None:
+        is_slow = now - self._load_time >= self.round.period_seconds / 2 and now >= self.view.last_publish_time
+        self.is_evaluation_slow |= is_slow and not self.round.is_paused
+        self.weights.end_load()
+
     def begin_close(self, now: float) -> None:
+        self._dropped_counts = [fragment.dropped_step_count for fragment in self.weights.fragments]
         # A loop that ends at the step that loads a round has asked for no work in that round.
         self.phase, self._close_time = Phase.CLOSING if self._has_round_work else Phase.DRAINING, now
 
     def begin_termination(self, now: float) -> None:
         """Like begin_close, which it may follow, but publish all steps and do not wait for their round."""
+        self._dropped_counts = self._dropped_counts or [one.dropped_step_count for one in self.weights.fragments]
         self._close_time, self._termination_time = min(now, self._close_time), now
         if self.phase in (Phase.TRAINING, Phase.ENDING):
             self.phase = Phase.CLOSING if self.view.round else Phase.CLOSED
@@ -155,7 +182,7 @@ class Schedule:
                 self._check_final_weights() if self.phase == Phase.CLOSED else self._choose_closing_action(now, view)
             )
         if action == Action.LOAD:
-            self._has_new_step, self._steps.follows_load = False, True
+            self._has_new_step, self._steps.follows_load, self._load_time = False, True, now
         elif action == Action.CONTINUE:
             self._has_new_step, self._step_start_time = False, now
         return action
@@ -173,12 +200,13 @@ class Schedule:
             if not self.view.round or not isinstance(view.error, FinalError):
                 return Action.FAIL
             self.phase = Phase.ENDING
-            self.weights.start_base_load()
+            self._start_last_load(view)
             return Action.LOAD
         if must_wait:
             return Action.WAIT
         if self.weights.contents == Contents.INVALID:
             self.weights.start_restore()
+            self._cycle_start_round = self.round.number
             return Action.LOAD
         return Action.PUBLISH if self._is_update_due(now) else Action.CONTINUE
 
@@ -190,9 +218,9 @@ class Schedule:
         return self.weights.step_count >= (self._options.steps_per_round or math.inf)
 
     def _is_update_short(self) -> bool:
-        cycle_seconds = min(self.round.number, len(self.weights.fragments)) * self.round.period_seconds
-        seconds = self.weights.fragments[self.round.fragment_index].training_seconds
-        return not self._has_all_steps() and seconds < _MIN_TRAINING_FRACTION * cycle_seconds
+        cycle_periods = min(self.round.number - self._cycle_start_round + 1, len(self.weights.fragments))
+        periods = self.weights.fragments[self.round.fragment_index].training_periods
+        return not self._has_all_steps() and round(periods / cycle_periods - _MIN_TRAINING_FRACTION, 9) < 0
 
     def _is_last_step(self, now: float) -> bool:
         return now + self._steps.estimate_max_seconds(self.round.period_seconds) >= self.view.publish_time
@@ -236,7 +264,11 @@ class Schedule:
         upload = view.find_upload(self.round.number)
         is_invalid = upload is not None and upload.state == UploadState.INVALID
         result = view.find_result(self.round.number)
-        return is_invalid or bool(result and (result.reason == "rejected" or result.clip_factor < _MIN_CLIP_FACTOR))
+        return is_invalid or bool(result and self.update == Update.SUBMITTED and result.clip_factor < _MIN_CLIP_FACTOR)
+
+    def _has_moved_model(self, view: NodeView) -> bool:
+        result = view.find_result(self.round.number)
+        return bool(self.update == Update.SUBMITTED and result and result.accepted and result.model_moved)
 
     def _classify_ending(self, view: NodeView) -> Ending:
         assert view.round
@@ -244,8 +276,12 @@ class Schedule:
             return Ending.DISCARDED
         if self.update != Update.SUBMITTED:
             return Ending.MISSED if self.update == Update.PENDING else Ending.POSTPONED
-        is_missing = (result := view.find_result(self.round.number)) and result.reason == "missing"
-        return Ending.POSTPONED if self._was_deferred and is_missing else Ending.SUBMITTED
+        # The upload's outcome proves nothing: a stored update counts even if its response or its node is lost.
+        if not (result := view.find_result(self.round.number)):
+            return Ending.UNKNOWN
+        if result.accepted:
+            return Ending.SUBMITTED if result.model_moved else Ending.UNMOVED
+        return Ending.POSTPONED if self._was_deferred else Ending.MISSED
 
     def _must_back_up_snapshot(self, view: NodeView) -> bool:
         assert view.round
@@ -262,29 +298,73 @@ class Schedule:
                 return Action.BACK_UP
             ending, is_rolled_back = self._classify_ending(view), view.round.rollback_round >= self.round.number
             self.follows_refusal, index = self._was_refused(view), self.round.fragment_index
-        # Deferred steps belong to the next round, so close() publishes them.
-        self._has_round_work = ending == Ending.POSTPONED and self.update != Update.FOREIGN
-        if self._has_round_work:
-            logger.info("round %d: the update was too short; its steps go into the next one", self.round.number)
-            self.phase = Phase.CLOSING if self.phase == Phase.DRAINING else self.phase
         # A signal handler's exception must find either the whole transition or none of it.
         weights, update = copy.deepcopy(self.weights), Update.FOREIGN if view.round.was_published else Update.PENDING
+        is_restored = self.view.round and (weights.contents == Contents.INVALID or ending == Ending.DISCARDED)
+        if is_rolled_back and self._has_moved_model(view):  # The rollback is that of a later round.
+            weights.record_publication(index)
         weights.adopt_bases(view.round.base_hashes, index, ending, is_rolled_back=is_rolled_back)
+        # Steps that were meant for the last round belong to this one, so close() publishes them.
+        is_carried = ending in (Ending.MISSED, Ending.POSTPONED) and weights.has_unpublished_steps
+        self._has_round_work = is_carried and self.update != Update.FOREIGN
+        if self._has_round_work:
+            cause = "was too short" if ending == Ending.POSTPONED else "has missed its round"
+            logger.info("round %d: the update %s; its steps go into the next one", self.round.number, cause)
+        if self.phase in (Phase.CLOSING, Phase.DRAINING):
+            self._enter_closing_round(now, view)
+        self._cycle_start_round = view.round.number if is_restored else self._cycle_start_round
         self.weights, self.view, self.update, self._snapshot_time = weights, view, update, now
         if view.round.is_paused:
             logger.warning("round %d: the labs have paused the run; training waits until it resumes", view.round.number)
         return Action.LOAD
 
+    def _enter_closing_round(self, now: float, view: NodeView) -> None:
+        self._closing_upload_seconds += self._measure_closing_upload(now, view)
+        self._closing_round_count += 1
+        is_repeatable = self._closing_round_count <= _MAX_CLOSING_ROUND_COUNT and not self._has_timed_out(now)
+        if self._closing_round_count > 1 and not is_repeatable:
+            self.phase = Phase.DRAINING
+        elif self._has_round_work:
+            self.phase = Phase.CLOSING
+
+    def _measure_closing_upload(self, now: float, view: NodeView) -> float:
+        """Return the seconds for which the present round's upload has lasted since close() began."""
+        if self.update != Update.SUBMITTED:
+            return 0
+        upload = view.find_upload(self.round.number)
+        end_time = upload.time if upload and upload.state != UploadState.SENDING else now
+        return max(end_time - max(self._close_time, self._snapshot_time), 0)
+
+    def _has_timed_out(self, now: float) -> bool:
+        timeout = self._options.close_timeout
+        return timeout is not None and now - self._close_time - self._closing_upload_seconds >= timeout
+
+    def _needs_next_round(self, now: float) -> bool:
+        """Report whether close() loads another model. If `evaluate` outlasts a round, there always is one."""
+        if self._closing_round_count == 0 or self.update != Update.PENDING:
+            return True
+        has_steps = self.phase == Phase.CLOSING and self.weights.has_unpublished_steps
+        return not self._has_timed_out(now) and (has_steps or self.view.confirmation_time < self._close_time)
+
+    def _start_last_load(self, view: NodeView) -> None:
+        """Load the bases, because no further round follows."""
+        if self._has_moved_model(view):
+            self.weights.record_publication(self.round.fragment_index)
+        self.weights.start_base_load()
+
     def _choose_closing_action(self, now: float, view: NodeView) -> Action:
-        if self._has_next_round(view):
+        if self._has_next_round(view) and self._needs_next_round(now):
             return self._enter_round(now, view)
+        if self._has_next_round(view):
+            self._finish_close(now)
+            return Action.LOAD
         if view.error and not isinstance(view.error, FinalError):
             return Action.FAIL
         if view.error:
             if self.weights.has_unpublished_steps:
-                logger.warning("dropping %d steps, because %s", self.weights.step_count, view.error)
+                logger.warning("the last steps cannot be published, because %s", view.error)
             self.phase = Phase.CLOSED
-            self.weights.start_base_load()
+            self._start_last_load(view)
             return Action.LOAD
         if self.phase == Phase.CLOSING and self._can_publish():
             return Action.PUBLISH
@@ -320,10 +400,13 @@ class Schedule:
             return -math.inf
         start_time = max(self._close_time, self._snapshot_time) if is_submitted else self._close_time
         stall_time = self._get_stall_time(_UPLOAD_STALL_SECONDS)
-        if timeout is None and awaits_round and (not is_submitted or self._snapshot_time < self._close_time):
+        if timeout is not None:  # It is for all rounds together. stall_time covers an upload that has not ended.
+            upload_seconds = self._closing_upload_seconds + self._measure_closing_upload(start_time, self.view)
+            return max(self._close_time + timeout + upload_seconds, stall_time)
+        if awaits_round and (not is_submitted or self._snapshot_time < self._close_time):
             # The deadline is at most one period away, and the transfers may need another.
             timeout = 2 * self.round.period_seconds + 2 * _NEAR_DEADLINE_SECONDS
-        elif timeout is None:
+        else:
             is_near = awaits_round and self.view.publish_time - start_time <= _NEAR_DEADLINE_SECONDS
             is_transferring = stall_time > -math.inf or self.view.is_superseded
             timeout = 2 * _NEAR_DEADLINE_SECONDS if is_near or is_transferring else _SHORT_CLOSE_SECONDS
@@ -339,6 +422,8 @@ class Schedule:
             upload = self.view.find_upload(number)
             is_queued = upload is not None and upload.state == UploadState.QUEUED
             step_count += 0 if is_queued else self.submission.step_count
+            if is_queued:
+                self.weights.record_publication(self.round.fragment_index)
             outcome = "`jinhollow model export` writes its model later" if is_queued else "the node has not taken it"
             logger.warning("round %d: closing before the round of the last update has ended; %s", number, outcome)
         elif self.view.confirmation_time < self._close_time and (
@@ -347,10 +432,6 @@ class Schedule:
             logger.warning("round %d: closing without the node's confirmation that no newer model exists", number)
         if step_count:
             logger.warning("round %d: closing with %d steps that are not published", number, step_count)
-        if (max_count := max(fragment.step_count for fragment in self.weights.fragments)) > self.weights.step_count:
-            logger.warning(
-                "round %d: the other fragments have up to %d steps that are not published", number, max_count
-            )
         if self.follows_refusal:
             self.weights.invalidate_weights("the last update was refused")
         self.weights.start_final_load()

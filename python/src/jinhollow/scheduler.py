@@ -1,5 +1,6 @@
 """A learning-rate schedule that all labs share."""
 
+import copy
 from collections.abc import Callable
 from typing import Any
 
@@ -27,6 +28,7 @@ class RoundScheduler(LRScheduler):
         super().__init__(optimizer)
         optimizer = getattr(optimizer, "optimizer", optimizer)  # Accelerate's wrapper has no hooks.
         optimizer.register_step_pre_hook(torch.compiler.disable(self._prepare_step))
+        optimizer.register_state_dict_post_hook(_save_initial_rates)
 
     def set_progress(self, model_step_count: int, recipe: Recipe | None = None) -> None:
         arguments = (model_step_count, recipe) if self.follows_recipe else (model_step_count,)
@@ -49,10 +51,22 @@ class RoundScheduler(LRScheduler):
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Ignore a checkpoint, whose progress is stale."""
 
+    def _is_creating_state(self) -> bool:
+        """torch.distributed.checkpoint creates the state that it loads with a step at a rate of 0."""
+        return not self.optimizer.state and not any(group["lr"] for group in self.optimizer.param_groups)
+
     def _prepare_step(self, *_: object) -> None:
+        if self.model_step_count is None and self._is_creating_state():
+            return
         if self.model_step_count is None:
             raise ValueError("the RoundScheduler has no certified progress; pass it to Lab as `scheduler`")
         self.step()  # The optimizer may have loaded the learning rate of a checkpoint.
+
+
+def _save_initial_rates(_: Optimizer, state_dict: dict[str, Any]) -> None:
+    """A loader may skip "initial_lr", and the next RoundScheduler would then apply its factor to a scaled rate."""
+    for group in state_dict["param_groups"]:
+        group["lr"] = copy.copy(group.get("initial_lr", group["lr"]))
 
 
 def unwrap_scheduler(scheduler: Any) -> Any:

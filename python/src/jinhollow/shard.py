@@ -41,6 +41,13 @@ class Roster(NamedTuple):
     participant: int
     idle_participants: frozenset[int] = frozenset()
     """The labs that are inactive or joining."""
+    pauses: tuple[range, ...] = ()
+    """The rounds in which no lab has trained, because the run was paused."""
+
+    def count_running_rounds(self, rounds: range) -> int:
+        """Return the number of `rounds` that were not paused."""
+        overlaps = (range(max(pause.start, rounds.start), min(pause.stop, rounds.stop)) for pause in self.pauses)
+        return len(rounds) - sum(map(len, overlaps))
 
     def compute_shard(self) -> Shard:
         others = [index for index, weight in enumerate(self.weights) if weight and index != self.participant]
@@ -66,4 +73,5 @@ def read_roster(network: Mapping[str, Any], participant: int | None) -> Roster:
     """Convert the result of Client.get_network. A lab that it lacks comes last, without weight."""
     weights = [0 if member.get("removed") else member.get("weight", 1) for member in network["members"]]
     idle = frozenset(lab["participant"] for lab in network.get("activity", []) if lab.keys() & {"inactive", "joining"})
-    return Roster((*weights, 0), len(weights) if participant is None else participant, idle)
+    pauses = tuple(range(pause["first_round"], pause["last_round"] + 1) for pause in network.get("pauses", []))
+    return Roster((*weights, 0), len(weights) if participant is None else participant, idle, pauses)

@@ -107,14 +107,17 @@ class Transfers:
     def encode_update(
         self, round_number: int, fragment_index: int, base: Base, metadata: Mapping[str, object]
     ) -> EncodedUpdate:
-        """Return `base` minus the snapshot, which must not change while the result is in use."""
-        fragment, names = self._fragments[fragment_index], self._names[fragment_index]
+        """Return `base` minus the snapshot, which must not change while the result is in use.
+
+        The result does not keep the file of `base`, because the traceback of a failed upload may refer to it.
+        """
+        fragment, names, base_number = self._fragments[fragment_index], self._names[fragment_index], base.number
 
         def iterate_values(name: str) -> Iterator[torch.Tensor]:
             name_index = names.index(name)
             for index, block in enumerate(fragment.blocks[name]):
                 values = get_scratch("block", len(block.elements), torch.float32).zero_()
-                self._send_command(_Command(fragment_index, name_index, index, base.number, round_number), values)
+                self._send_command(_Command(fragment_index, name_index, index, base_number, round_number), values)
                 if name == names[-1] and block is fragment.blocks[name][-1]:  # The node ignores an incomplete body.
                     self._send_command(_COMMIT)
                 yield values
@@ -135,6 +138,8 @@ class Transfers:
         with self._lock:
             if command != _STOP and self.stop not in running_threads:
                 raise StoppedError
+            if command.update_round and not (_base_file := self._files.get(command.base_number)):
+                raise ConnectionAbortedError(f"the upload of round {command.update_round} has outlasted its base")
             self._channel.broadcast_integers(list(command))
             if command == _COMMIT:
                 self._channel.broadcast_object(list(self._files))

@@ -6,7 +6,7 @@ import queue
 import threading
 import time
 import urllib.error
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
@@ -30,13 +30,17 @@ class StoppedError(Exception):
 
 def start_call(function: Callable[[], _Result]) -> Future[_Result]:
     """Call `function` in a daemon thread, or in this thread if the interpreter cannot start one."""
-    future: Future[_Result] = Future()
+    # The traceback of an error must not lead back to its Future. The cycle would keep the frames of all who raise it,
+    # and their files, in a program that has disabled the garbage collector.
+    unresolved = [future := Future[_Result]()]
 
     def resolve_future() -> None:
         try:
-            future.set_result(function())
+            result = function()
         except Exception as error:  # noqa: BLE001 - Future.result raises it.
-            future.set_exception(error)
+            unresolved.pop().set_exception(error)
+        else:
+            unresolved.pop().set_result(result)
 
     try:
         threading.Thread(target=resolve_future, name="jinhollow-request", daemon=True).start()
@@ -59,6 +63,14 @@ def find_final_error(status: Status) -> RunEndedError | LabRemovedError | None:
     if status.current and status.membership == "member" and status.weight == 0:
         return LabRemovedError(f"participant {status.participant} has weight 0, so it only votes and cannot train")
     return None
+
+
+def find_start_round(first_round: int, round_number: int, rollbacks: Mapping[int, int]) -> int:
+    """Return the last round before `first_round` from whose model that of `round_number` descends."""
+    for agreed_round, target_round in sorted(rollbacks.items(), reverse=True):
+        if first_round <= agreed_round <= round_number:
+            round_number = target_round
+    return min(round_number, first_round - 1)
 
 
 class NodeWaiter:
@@ -111,12 +123,13 @@ class NodeWaiter:
                     raise
                 logger.warning("waiting for a full node to supply the recipe: %s", error)
                 self.stopped.wait(POLL_SECONDS)
-        rounds = {status.recipe_round - 1, max(status.rollback_round, status.recipe_round - 1)}
-        step_count = min(self.retry_request(partial(self.client.get_model_step_count, one)) for one in rounds)
+        rollbacks = self.retry_request(partial(self.client.get_rollbacks, status.finalized_round))
+        start_round = find_start_round(status.recipe_round, status.finalized_round, rollbacks)
+        step_count = self.retry_request(partial(self.client.get_model_step_count, start_round))
         return Recipe(self._recipes[status.recipe_hash], status.recipe_round, step_count)
 
     def retry_request(self, request: Callable[[], _Result]) -> _Result:
-        """Call `request` until it fails with neither a connection error, a timeout nor a status of 500 or above.
+        """Call `request` until it fails with neither a connection error nor a status that a restart can cause.
 
         A failure to connect is raised if the node has never answered, because the URL or the certificate may be wrong.
         """
@@ -144,8 +157,10 @@ class NodeWaiter:
 
     def _is_permanent(self, error: Exception) -> bool:
         if isinstance(error, ApiError):
-            is_timeout = error.status == http.HTTPStatus.REQUEST_TIMEOUT
-            return error.status < http.HTTPStatus.INTERNAL_SERVER_ERROR and not is_timeout
+            # A proxy may have no route to a node that is restarting.
+            has_no_route = self._has_connected and (error.status, error.code) == (http.HTTPStatus.NOT_FOUND, "unknown")
+            is_temporary = error.status in (http.HTTPStatus.REQUEST_TIMEOUT, http.HTTPStatus.TOO_MANY_REQUESTS)
+            return error.status < http.HTTPStatus.INTERNAL_SERVER_ERROR and not (is_temporary or has_no_route)
         return isinstance(error, urllib.error.URLError) and not self._has_connected
 
 

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// Pause is a range of rounds in which the run was paused. It includes both ends.
+type Pause struct {
+	FirstRound uint64 `json:"first_round"`
+	LastRound  uint64 `json:"last_round"`
+}
+
+// ListPauses returns the pauses up to lastRound, whose Config is config, in ascending order. A vote within a pause divides it.
+func (h History) ListPauses(lastRound uint64, config *genesis.Config) (pauses []Pause) {
+	for {
+		if config.Settings.State == genesis.Paused {
+			pauses = append(pauses, Pause{max(config.FirstRound, 1), lastRound})
+		}
+		if config.FirstRound <= 1 {
+			slices.Reverse(pauses)
+			return pauses
+		}
+		lastRound = config.FirstRound - 1
+		config = h.GetConfig(lastRound)
+	}
+}
