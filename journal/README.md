@@ -107,6 +107,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [linear-catch-up](linear-catch-up.md) | Catch-up downloads each certificate once |
 | [recovery](recovery.md) | Recovery from old and empty disks |
 | [retention](retention.md) | Retention across pauses, upgrades and full disks |
+| [replay-index](replay-index.md) | The replay index on the disk |
 | [model-recovery](model-recovery.md) | Rollbacks, and rounds that get no model |
 | [sessions](sessions.md) | Sessions: one signer per key and round |
 | [reveal-delegates](reveal-delegates.md) | Stopping before the closing |

@@ -7,12 +7,14 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -23,6 +25,8 @@ type Options struct {
 	// IsUnapplied reports whether an update of participant with the given fingerprint was accepted on the base model of
 	// round before. If it is nil, every repeat is an exact replay.
 	IsUnapplied func(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool
+	// FS is the data directory. If it is nil, the replay index stays in memory.
+	FS store.FS
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -36,8 +40,16 @@ type Auditor struct {
 // New returns an Auditor, which reads the tables when it first needs them.
 func New(options Options) *Auditor {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Auditor{acceptedFingerprints{getTable: options.GetTable, logger: logger}, options.IsUnapplied}
+	return &Auditor{acceptedFingerprints{getTable: options.GetTable, fileSystem: options.FS, logger: logger}, options.IsUnapplied}
 }
+
+// Prepare reads and stores the replay index for the audits of round, which would otherwise do so. They wait until it returns.
+func (a *Auditor) Prepare(ctx context.Context, round uint64) {
+	a.acceptedFingerprints.prepare(ctx, round)
+}
+
+// Close closes the files. No audit may follow.
+func (a *Auditor) Close() { a.acceptedFingerprints.close() }
 
 // RoundOptions configures OpenRound.
 type RoundOptions struct {

@@ -13,6 +13,7 @@ var entries = []string{
 	"signer.json",    // Whether the directory holds all that the key has signed (package signerfiles).
 	"wal",            // The events and own headers of the last two rounds (package wal).
 	"archive",        // Certificates, transitions and evidence, never pruned (package chain).
+	"replay",         // The fingerprints of all accepted updates, derived from the archive (package audit).
 	"models",         // Checkpoints and aggregates (package modelstore).
 	"payloads",       // The pieces of the open round (package chunkstore).
 	"explanations",   // Endorsements and refusals of recent rounds (package explain).

@@ -34,16 +34,9 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 }
 
 func (s *storage) openAuditRound(options replica.PayloadOptions) *audit.Round {
-	if n := s.node; s.auditor == nil {
-		s.auditor = audit.New(audit.Options{
-			Logger: n.logger, IsUnapplied: n.chain.IsUnapplied,
-			GetTable: func(round uint64) (certificate.Table, error) {
-				decision, err := n.chain.GetArchive().GetDecision(round)
-				return decision.Table, err
-			},
-		})
-	}
-	return s.auditor.OpenRound(audit.RoundOptions{
+	n := s.node
+	n.goroutines.Go(func() { n.auditor.Prepare(n.ctx, options.Round) })
+	return n.auditor.OpenRound(audit.RoundOptions{
 		Config: options.Config, Round: options.Round, BaseHash: options.BaseModelHash, AuditStripes: options.AuditStripes,
 	})
 }

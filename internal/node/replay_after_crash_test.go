@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -94,4 +95,38 @@ func TestReplayIsRejectedAfterACrashBetweenDecisionAndModel(t *testing.T) {
 		t.Run(name+" without a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, false) })
 		t.Run(name+" with a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, true) })
 	}
+}
+
+// The first segment of every archive is unreadable after the restart, so only the stored index knows the original.
+func TestReplayIsRejectedAfterARestartWithoutReadingOldTables(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	const originalRound, restartRound = 2, 132
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		fullNodes, lightLab := w.Labs[:4], w.Labs[4]
+		w.StartAll()
+		runRounds(w, 1, restartRound)
+		for _, lab := range w.Labs {
+			lab.Stop()
+			lab.Start(func(options *node.Options) {
+				options.FS = disk.Inject(lab.Disk, func(_, name string) error {
+					if name == "archive/decisions/000000000000.log" {
+						return syscall.EMFILE
+					}
+					return nil
+				})
+			})
+		}
+		w.WaitUntilAllSign()
+		w.RunRound(restartRound + 1)
+		nodetest.Must(lightLab.Publish(w.Context, restartRound+2, lightLab.BuildUpdate(originalRound, 0)))
+		for _, lab := range fullNodes {
+			lab.MustPublish(restartRound + 2)
+		}
+		w.WaitForRound(restartRound + 2)
+		if table := nodetest.Must(lightLab.GetRound(restartRound + 2)).Decision.Table; len(table.Accepted()) != len(fullNodes) || table[lightLab.Index].Kind == certificate.Accept {
+			t.Errorf("the table is %v, expected every update but the replay of round %d to be accepted", table, originalRound)
+		}
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
@@ -33,8 +32,6 @@ type storage struct {
 	sharedStore
 	signerState replica.SignerState
 	advisory    *advisoryFiles
-	// auditor is created by the first round of a full node.
-	auditor *audit.Auditor
 	// chunks are those of the open payloads, or nil.
 	chunks *chunkstore.Round
 	// hasUnsavedRecords says that the last SaveNewRecords failed, so the next one stores and returns all records.

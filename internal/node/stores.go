@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
@@ -29,6 +31,7 @@ type stores struct {
 	addresses *addressbook.Book
 	chunks    *chunkstore.Store
 	models    *modelstore.Store
+	auditor   *audit.Auditor
 	// recipe is the verified recipe, or nil.
 	recipe atomic.Pointer[[]byte]
 	// delegation changes only on the event loop.
@@ -52,6 +55,13 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	if n.delegation.Store(stored); err != nil {
 		n.logger.Warn("the node has no delegate, because it cannot read its delegation", "error", err)
 	}
+	n.auditor = audit.New(audit.Options{
+		FS: fileSystem, Logger: n.logger, IsUnapplied: n.chain.IsUnapplied,
+		GetTable: func(round uint64) (certificate.Table, error) {
+			decision, err := n.chain.GetArchive().GetDecision(round)
+			return decision.Table, err
+		},
+	})
 	n.chunks = chunkstore.New(chunkstore.Options{
 		FS: fileSystem, Directory: payloadDirectory, Notify: n.WakeLoop,
 		SendSegments: func(ctx context.Context, peer genesis.Participant, message []byte) error {
@@ -81,6 +91,9 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 func (s *stores) closeStores() (err error) {
 	if s.models != nil {
 		s.models.Close()
+	}
+	if s.auditor != nil {
+		s.auditor.Close()
 	}
 	if s.chain != nil {
 		err = s.chain.Close()

@@ -62,3 +62,9 @@ The CPU time did not grow: rounds 51-100 and 401-450 took 4.56 and 4.40 s.
 
 The run broke no promise, and accepted 43,297 of 43,298 timely updates. A node with an empty disk needed over 5 s to fetch 2,000 rounds on the saturated cores, and so abstained
 one round longer than the checker allows.
+
+## The replay index has left the heap
+
+It is now [on the disk](../replay-index.md), which removes 166 of the permanent 230 bytes per round, and 4.8 kB per round at 600 labs. What still grows with the rounds is the archive's index, by 17 bytes
+per round, or 4.5 MB a year at the default period. Evicting it was rejected: a peer's request for a random old round would then cost the scan of a segment. `TestReplayIndexOf100000RoundsNeedsLittleMemoryAndNoScan`
+and `TestReplayIsRejectedAfterARestartWithoutReadingOldTables` fail without the change. The scenario's RSS has not been measured again, so the entry stays open.
