@@ -59,6 +59,19 @@ func TestDocumentAfterManyChangesIsWithinTheLimitOfTheCheckers(t *testing.T) {
 	}
 }
 
+func TestLastConfigFollowsTheAmendmentOfTheDocumentsOwnRound(t *testing.T) {
+	network := testnetwork.New(4, 4)
+	decision, model := certifyRound(network, 1, newTable(4), listAmendments(1)[0])
+	document := certificate.NewRoundDocument(network.Config, nil, decision, &model)
+	config, err := certificate.ReadLastConfig(network.Config, bytes.NewReader(encodeJSON(t, document)))
+	if expectError(t, err, ""); config.Digest != document.NextConfigDigest {
+		t.Errorf("ReadLastConfig returns config %s, expected %s", config.Digest, document.NextConfigDigest)
+	}
+	document.Amendment = listAmendments(2)[1]
+	_, err = certificate.ReadLastConfig(network.Config, bytes.NewReader(encodeJSON(t, document)))
+	expectError(t, err, "next_config_digest")
+}
+
 // A transition without an amendment is valid any number of times.
 func TestTransitionsWithoutAnAmendmentCountTowardsTheLimit(t *testing.T) {
 	network := testnetwork.New(4, 4)

@@ -170,13 +170,23 @@ func (d documentDecoder) readTransitions(document *reducedDocument) ([]byte, err
 	return fmt.Appendf(nil, "[%s]", data), err
 }
 
-// ReadLastConfig returns the Config to which the transitions of the last document in reader lead. It checks no other field.
+// ReadLastConfig returns the Config to which the transitions of the last document in reader lead, and then its own amendment.
+// It checks no other field.
 func ReadLastConfig(genesisConfig *genesis.Config, reader io.Reader) (config *genesis.Config, err error) {
 	err = newDocumentDecoder(genesisConfig, reader).readDocuments(func(document reducedDocument) (err error) {
-		var chain Chain
-		if err = json.Unmarshal(document.data, &chain); err == nil {
-			config, err = FollowTransitions(document.baseConfig, chain.Transitions)
+		var round struct {
+			DecisionStatement
+			Amendment   string      `json:"amendment"`
+			Certificate Certificate `json:"certificate"`
+			Chain
 		}
+		if err = json.Unmarshal(document.data, &round); err != nil {
+			return err
+		}
+		if round.Amendment != "" {
+			round.Transitions = append(round.Transitions, Transition{round.DecisionStatement, round.Amendment, round.Certificate})
+		}
+		config, err = FollowTransitions(document.baseConfig, round.Transitions)
 		return err
 	})
 	return config, err
