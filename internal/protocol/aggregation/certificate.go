@@ -167,6 +167,8 @@ func (s Status) Explain(config *genesis.Config) string {
 	text := fmt.Sprintf("%d of %d full nodes have signed the same model, and the quorum is %d",
 		len(s.Signers), len(config.FullNodes), config.Quorum())
 	switch {
+	case s.MissingSkipCount > 0 && config.NeedsUpgrade():
+		text += fmt.Sprintf("; an upgrade has interrupted the round, so start %d more full nodes with this release", s.MissingSkipCount)
 	case s.MissingSkipCount > 0:
 		text += fmt.Sprintf("; this node signs the skip once %d more full nodes that have not signed its model skip too", s.MissingSkipCount)
 		text += fmt.Sprintf("; `jinhollow model recompute` on %d full nodes releases the requests", config.FaultBound()+1)
