@@ -23,8 +23,9 @@ type retainedPayload struct {
 }
 
 // acceptRetry returns an error unless pieces are the payload of existing. It repairs that payload if the round is open.
-// With isScoredByNode the same values suffice, because the node may no longer have the aggregates that gave its scores.
+// With isScoredByNode, pieces get the scores that the node has added to that payload. If it has lost those, the same values suffice.
 func (n *Node) acceptRetry(ctx context.Context, existing certificate.Header, pieces [][]byte, isScoredByNode bool) error {
+	areScoresLost := isScoredByNode && !n.restoreAddedScores(existing, pieces)
 	payload, err := n.SealUpdate(existing.Round, pieces)
 	if err != nil {
 		return err
@@ -32,7 +33,7 @@ func (n *Node) acceptRetry(ctx context.Context, existing certificate.Header, pie
 	if payload.PayloadHash != existing.PayloadHash {
 		// A header from the certified table has no value digest.
 		hasSameDigest := existing.ValueDigest == payload.ValueDigest || existing.Signature == signing.Signature{}
-		if isScoredByNode && hasSameDigest && fingerprint.FromPayloadHash(payload.PayloadHash) == fingerprint.FromPayloadHash(existing.PayloadHash) {
+		if areScoresLost && hasSameDigest && fingerprint.FromPayloadHash(payload.PayloadHash) == fingerprint.FromPayloadHash(existing.PayloadHash) {
 			return nil
 		}
 		return fmt.Errorf("%w: the update of round %d has payload hash %s", ErrAlreadyPublished, existing.Round, existing.PayloadHash)

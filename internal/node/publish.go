@@ -80,7 +80,9 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 			err = n.checkQueued(ctx, *header)
 		}
 	} else if err == nil {
-		header, err = n.storeAndSign(ctx, number, pieces, report)
+		if header, err = n.storeAndSign(ctx, number, pieces, report); err == nil && isScoredByNode {
+			n.storeAddedScores(*header, pieces)
+		}
 	}
 	if err != nil {
 		return certificate.Header{}, err
