@@ -108,6 +108,7 @@ func (c *nodeCommand) Run() error {
 	group.Go(func() (err error) {
 		if hasTrainer {
 			err = runTrainer(stopping, aborted, c.Trainer, config, tokens.Train)
+			running.ServeLastModel(stopping)
 			beginStop()
 		}
 		<-stopping.Done()

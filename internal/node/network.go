@@ -38,6 +38,7 @@ func (n *Node) openNetwork() (err error) {
 	n.host.Handle(machine.ChannelPayload, n.receivePayload)
 	serveBlob := n.options.Factory.NewBlobServer(n.models)
 	n.host.HandleCall(machine.ChannelBlob, func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
+		n.lastBlobRequestTime.Store(int64(n.now()))
 		if current := n.snapshot.Load(); current != nil {
 			if err := current.BlobAdmission.CheckPeer(n.now(), peer); err != nil {
 				return nil, err

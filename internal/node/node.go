@@ -50,6 +50,8 @@ type Node struct {
 	explanationWrites sync.Map
 	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
 	lastLoopTime atomic.Int64
+	// lastBlobRequestTime is the value of now at the last request of a peer for a blob.
+	lastBlobRequestTime atomic.Int64
 }
 
 // Start restores the node from its data directory and joins the network.
