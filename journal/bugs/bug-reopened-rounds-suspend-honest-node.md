@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** After 8 failures in quick succession, a node resumes up to 8 s after its disk does. A failing probe takes no token.
 
 **Tests.** `TestDiskThatFailsAfterEachProbeReopensTheRoundWithinTheLimitOfHellos` and `TestHellosWithinTheirLimitAreNotCharged`.
+
+**The first version** kept its limit across rounds. With one brief disk error in each of many short rounds, the node then reopened seconds late, and `TestNoDiskFailureLosesAConfirmedUpdate` lost an update in half of its runs. The limit now starts anew in each round, like the neighbours' accounts.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // HandleDiskFailure stops all signing. After a failed write or fsync the contents of the file are unknown, so the next
@@ -30,7 +31,10 @@ func (r *Replica) retryDisk() {
 	if r.diskFailure == nil || r.round != nil || r.draining != nil {
 		return
 	}
-	// The neighbours would take more frequent hellos for a flood.
+	// The neighbours would take more frequent hellos for a flood. They count them per round.
+	if r.reopeningsRound != r.head.CertifiedRound {
+		r.reopenings, r.reopeningsRound = resource.Bucket{}, r.head.CertifiedRound
+	}
 	if r.roster.IsFull && r.reopenings.GetDelay(r.now, gossip.HelloLimit, 1) > 0 {
 		return
 	}

@@ -120,8 +120,9 @@ type Replica struct {
 	forkers         forkers
 	blobAdmission   BlobAdmission
 	diskFailure     error
-	// reopenings limits the ends of a disk failure.
-	reopenings resource.Bucket
+	// reopenings limits the ends of a disk failure in the round after reopeningsRound.
+	reopenings      resource.Bucket
+	reopeningsRound uint64
 	// layoutError is why the archive could not supply the holders of the next round. The next maintenance tries again.
 	layoutError error
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
