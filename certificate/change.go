@@ -25,6 +25,15 @@ func (c Change) Message(networkID signing.Hash) signing.Message {
 // Digest identifies the proposal, whoever approved it.
 func (c Change) Digest(networkID signing.Hash) signing.Hash { return c.Message(networkID).Digest() }
 
+// Rank orders the approved changes of config, of which a round agrees on the lowest. One that ends all proposals follows the others.
+func (c Change) Rank(config *genesis.Config) string {
+	digest, class := c.Digest(config.NetworkID), "0"
+	if next, err := config.Preview(c.Amendment); err == nil && config.Settings.Has(genesis.RuleEndIsLast) && next.EndsAllProposals() {
+		class = "1"
+	}
+	return class + string(digest[:])
+}
+
 // CheckAmendment is genesis.Config.CheckProposal for c.
 func (c Change) CheckAmendment(config *genesis.Config) error {
 	return config.CheckProposal(c.ConfigDigest, c.Digest(config.NetworkID), c.Amendment)

@@ -66,7 +66,7 @@ func TestChangeNeedsQuorumAndAConfigWithoutConflict(t *testing.T) {
 	next, err := network.Config.Amend([]byte("[settings]\nban_rounds = 1"), 2)
 	expectError(t, err, "")
 	expectError(t, change.Verify(next), "")
-	next, err = next.Amend([]byte("unban = [4]"), 3)
+	next, err = next.Amend([]byte("replace_key = [{participant = 4, public_key = '"+testnetwork.NewKey(9).Public().String()+"'}]"), 3)
 	expectError(t, err, "")
 	expectError(t, change.Verify(next), "also concerns participant 4")
 	unknown := certificate.Change{ConfigDigest: next.Digest, Amendment: change.Amendment}

@@ -545,7 +545,8 @@ components:
       required: [delegate, scopes]
       properties:
         delegate: {$ref: "#/components/schemas/Count"}
-        public_key: {$ref: "#/components/schemas/Hash", description: Only in a response. The delegation lapses when the delegate has another key.}
+        public_key: {$ref: "#/components/schemas/Hash", description: Only in a response. The delegation ends when the delegate has another key.}
+        first_round: {$ref: "#/components/schemas/Count", description: Only in a response. The first round of the config under which the node has delegated.}
         scopes: {type: array, items: {enum: [timing, training, labs]}}
         round_period: {type: string, description: Only in a response. The scope `timing` covers half to four times this value.}
         straggler_timeout: {type: string, description: As `round_period`.}

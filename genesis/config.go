@@ -35,8 +35,8 @@ type Config struct {
 	holders          []holderState
 	firstTicketRound uint64
 
-	// recentChanges holds the last changes that have led to this Config, oldest first.
-	recentChanges []*appliedChange
+	// lastChange has made this Config. It is nil in the first one.
+	lastChange *appliedChange
 
 	totalWeight    int
 	creatorIndexes []Creator

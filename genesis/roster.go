@@ -99,11 +99,12 @@ func normalizeAddress(address string) string {
 	return net.JoinHostPort(strings.TrimSuffix(host, "."), strings.TrimLeft(port, "0"))
 }
 
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
 // checkNewMembers requires that each name and address that previous lacks is unique, and that the address can be dialed.
 // Unchanged entries are exempt, so that a flaw in a roster of version 1 blocks no amendment.
 func checkNewMembers(previous, members []Member) error {
 	indexesByName, indexesByAddress := map[string][]int{}, map[string][]int{}
-	normalizeName := func(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 	for index, member := range members {
 		if name := normalizeName(member.Name); !member.Removed {
 			indexesByName[name] = append(indexesByName[name], index)

@@ -75,6 +75,10 @@ const (
 	RulePeriodRequests Rule = 6
 	// RuleProvisionalLabs makes the admission of joining labs final only once half of their weight has an accepted update.
 	RuleProvisionalLabs Rule = 6
+	// RuleFinalExpiry ends a proposal by a conflict in the roster, or once later changes have overwritten all its effects, and never by its age.
+	RuleFinalExpiry Rule = 6
+	// RuleEndIsLast makes the vote prefer any other change to one that ends all proposals.
+	RuleEndIsLast Rule = 6
 	// RuleSignHashes adds a piece's sign hash and norm to its signature, and marks the untouched blocks there. It also replaces the arithmetic of the standings.
 	RuleSignHashes Rule = 6
 )

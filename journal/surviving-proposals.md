@@ -23,3 +23,20 @@ next one, so only two departures conflict.
 - Surviving proposals have their own limit per sponsor. With one limit, eight stale ones would keep a node from proposing.
 - Whether an approval is valid now depends on the receiver's config. A node that is one change behind would take the approval of a new full node for a forgery,
   and disconnect its sender. So a relayed proposal names the sender's config.
+
+## Version 6
+
+**Problem.** Testers showed that a [delegate could end any vote](bugs/bug-delegate-ends-proposals.md) by a shared subject or by the age limit, and that [an expiry was not final](bugs/bug-expired-proposal-returns.md).
+
+| Option | Why not |
+|---|---|
+| Delegators refuse whatever would end a pending proposal, and nothing else changes | A delegate that always has a change under way ends each new proposal before they see it. And one faulty node's pending `state = "ended"` would block every delegated pause |
+| Routine changes never end other proposals | The protocol would need the list of routine settings, which is each node's own policy |
+| Check a proposal under every config since its base | Makes every expiry final, but costs a parse per config, and so needs the age limit |
+| **Only the roster and rollbacks conflict. Otherwise a proposal ends once all its effects are overwritten** | Chosen |
+
+These were argued, and only the last was built. A change can supersede only a proposal that does no more than itself, so a delegate reaches only the settings of its scope.
+Effects are differences between configs. With the named keys instead, a proposal that repeats one present value could become a no-op, and valid again later.
+
+The age limit only bounded a list, which is now linked and grows with the archive. The text's hash prevents replays. The first option remains for what the protocol cannot tell: a duration outside
+the delegated range, or a light node that takes a pending full node's name. Delegators also wait while any proposal has its quorum, because a round agrees on one change.

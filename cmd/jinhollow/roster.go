@@ -148,14 +148,16 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	return c.printResult(proposal, formatProposal(proposal))
 }
 
-// checkPending refuses a mistyped digest, whose cancellation would pass without any effect.
+// checkPending refuses a mistyped digest, whose cancellation would pass without any effect. A proposal that has expired for lack of
+// a sponsor still has valid approvals, so it can be cancelled too.
 func checkPending(ctx context.Context, client *api.Client, digests []signing.Hash) error {
 	for _, digest := range digests {
-		pending, err := client.ListProposals(ctx)
-		if err != nil {
+		pending, pendingError := client.ListProposals(ctx)
+		expired, expiredError := client.ListExpiredProposals(ctx)
+		if err := cmp.Or(pendingError, expiredError); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(pending, func(proposal api.Proposal) bool { return proposal.Digest == digest }) {
+		if !slices.ContainsFunc(slices.Concat(pending, expired), func(proposal api.Proposal) bool { return proposal.Digest == digest }) {
 			return inputErrorf("--cancel: no pending proposal has digest %s", digest)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -12,6 +13,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
+
+// duplicateWindow is the time after Propose in which a proposal with the same text counts as one that was in transit.
+const duplicateWindow = time.Minute
 
 // GetProposals returns the pending changes of the current configuration, with their approvals so far.
 func (n *Node) GetProposals() []certificate.Change { return n.proposals.List() }
@@ -40,11 +44,40 @@ func (n *Node) Propose(ctx context.Context, amendment string) (certificate.Chang
 	if err := n.waitUntilReadyToVote(ctx); err != nil {
 		return certificate.Change{}, err
 	}
-	pending := n.GetProposals()
-	if index := slices.IndexFunc(pending, func(change certificate.Change) bool { return change.Amendment == amendment }); index >= 0 {
-		return n.approveChange(ctx, pending[index])
+	if pending := n.listProposalsWithText(amendment); len(pending) > 0 {
+		return n.approveChange(ctx, slices.MaxFunc(pending, func(a, b certificate.Change) int { return len(a.Approvals.Signatures) - len(b.Approvals.Signatures) }))
 	}
-	return n.approveChange(ctx, certificate.Change{ConfigDigest: n.GetConfig().Digest, Amendment: amendment})
+	change, err := n.approveChange(ctx, certificate.Change{ConfigDigest: n.GetConfig().Digest, Amendment: amendment})
+	if err == nil {
+		n.recentProposals.Store(change.Digest(n.options.Genesis.NetworkID), n.now())
+	}
+	return change, err
+}
+
+func (n *Node) listProposalsWithText(amendment string) []certificate.Change {
+	return slices.DeleteFunc(n.GetProposals(), func(change certificate.Change) bool { return change.Amendment != amendment })
+}
+
+// approveDuplicates approves the proposals that Propose would have approved, had they arrived before it opened one with the same text.
+func (n *Node) approveDuplicates() {
+	for digest, proposedAt := range n.recentProposals.Range {
+		own, isPending := n.proposals.Find(digest.(signing.Hash))
+		if !isPending || n.now() > proposedAt.(time.Duration)+duplicateWindow {
+			n.recentProposals.Delete(digest)
+			continue
+		}
+		for _, change := range n.listProposalsWithText(own.Amendment) {
+			if !n.hasApproved(change) {
+				_, err := n.approveChange(n.ctx, change)
+				n.logger.Info("approved a duplicate of an own proposal", "digest", change.Digest(n.options.Genesis.NetworkID), "own_digest", digest, "error", err)
+			}
+		}
+	}
+}
+
+func (n *Node) hasApproved(change certificate.Change) bool {
+	self, isMember := n.GetConfig().FindParticipant(n.options.Key.Public())
+	return isMember && slices.ContainsFunc(change.Approvals.Signatures, func(approval certificate.Signature) bool { return approval.Signer == self })
 }
 
 // Approve adds the node's approval to the pending proposal with the given digest.
@@ -97,6 +130,9 @@ func (n *Node) checkUnbans(amendment string) error {
 func (n *Node) approveChange(ctx context.Context, change certificate.Change) (certificate.Change, error) {
 	if err := n.checkUnbans(change.Amendment); err != nil {
 		return change, err
+	}
+	if err := n.proposals.CheckAgreed(change); err != nil {
+		return change, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	if err := n.pinRollbackTarget(ctx, change.Amendment); err != nil {
 		return change, err

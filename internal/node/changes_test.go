@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -202,12 +201,8 @@ func TestBootstrapReachesARosterWithoutAnyFounder(t *testing.T) {
 
 func TestProposalsSurviveVotesUnlessTheyConflict(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
-		propose := func(amendment string, approvers ...*nodetest.Lab) (change certificate.Change) {
-			for _, lab := range approvers {
-				change = nodetest.Must(lab.Propose(w.Context, amendment))
-			}
-			time.Sleep(3 * time.Second)
-			return change
+		propose := func(amendment string, approvers ...*nodetest.Lab) certificate.Change {
+			return proposeAndSpread(w, amendment, approvers...)
 		}
 		w.StartAll()
 		w.RunRound(1)

@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/delegation"
-	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/node/proposals"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -17,7 +19,7 @@ const delegationPollInterval = time.Second
 
 // GetDelegation returns the delegation in force, or nil.
 func (n *Node) GetDelegation() *delegation.Delegation {
-	if current := n.delegation.Load(); current.IsInForce(n.GetConfig()) {
+	if current, head := n.delegation.Load(), n.chain.GetHead(); current.IsInForce(head.Config, head.GetConfig) {
 		return current
 	}
 	return nil
@@ -56,27 +58,92 @@ func (n *Node) replaceDelegation(ctx context.Context, next *delegation.Delegatio
 	return err
 }
 
-// followDelegate runs until the node stops.
-func (n *Node) followDelegate() {
-	var uncovered map[signing.Hash]bool
-	var previous *delegation.Delegation
-	var previousConfig *genesis.Config
-	for parallel.Sleep(n.ctx, delegationPollInterval) {
-		current, config := n.GetDelegation(), n.GetConfig()
-		self, isMember := config.FindParticipant(n.options.Key.Public())
-		if current == nil || !isMember || !config.IsFull(self) || config.Settings.State == genesis.Ended || n.CheckCurrent() != nil {
-			continue
-		}
-		if current != previous || config != previousConfig {
-			uncovered, previous, previousConfig = map[signing.Hash]bool{}, current, config
-		}
-		for _, change := range n.proposals.ListUnanswered(current.Delegate, self) {
-			digest := change.Digest(config.NetworkID)
-			if uncovered[digest] = uncovered[digest] || !current.Covers(config, change.Amendment) || n.checkUnbans(change.Amendment) != nil; !uncovered[digest] {
-				n.approveForDelegate(change, current, config)
+// runAutomaticVotes signs the approvals that the operator has ordered in advance, until the node stops.
+func (n *Node) runAutomaticVotes(follower *delegateFollower) {
+	for ticks := time.Tick(delegationPollInterval); ; {
+		select {
+		case <-n.newApprovals:
+			n.approveDuplicates()
+		case <-ticks:
+			if n.approveDuplicates(); follower.confirmInherited() {
+				follower.followDelegate()
 			}
+		case <-n.ctx.Done():
+			return
 		}
 	}
+}
+
+func (n *Node) wakeAutomaticVotes() {
+	select {
+	case n.newApprovals <- struct{}{}:
+	default:
+	}
+}
+
+// delegateFollower is the state of runAutomaticVotes.
+type delegateFollower struct {
+	node *Node
+	// inherited is the delegation from the data directory, until the signer has confirmed that no later process can have revoked it.
+	inherited *delegation.Delegation
+	// uncovered holds the proposals that previous does not approve under previousConfig.
+	uncovered      map[signing.Hash]bool
+	previous       *delegation.Delegation
+	previousConfig *genesis.Config
+}
+
+// confirmInherited ends the delegation of a restored or copied directory. It returns false while that may be necessary.
+func (f *delegateFollower) confirmInherited() bool {
+	if f.inherited == nil {
+		return true
+	}
+	n := f.node
+	isResolved, err := callOnLoop(n.ctx, n, func(l *loop) (bool, error) {
+		if current := n.delegation.Load(); current != nil && current != f.inherited {
+			return true, nil
+		}
+		if state := l.replica.GetDirectoryState(); state != signer.DirectoryOutdated {
+			return state == signer.DirectoryConfirmed, nil
+		}
+		if n.delegation.Swap(nil) != nil {
+			n.logger.Warn("the delegation has ended, because the data directory is old and may lack its revocation", "delegate", f.inherited.Delegate)
+		}
+		return true, delegation.Save(n.options.FS, nil)
+	})
+	if isResolved && err == nil {
+		f.inherited = nil
+	}
+	return f.inherited == nil
+}
+
+func (f *delegateFollower) followDelegate() {
+	n := f.node
+	config, current := n.GetConfig(), n.GetDelegation()
+	self, isMember := config.FindParticipant(n.options.Key.Public())
+	if current == nil || !isMember || !config.IsFull(self) || config.Settings.State == genesis.Ended || n.CheckCurrent() != nil {
+		return
+	}
+	// A round agrees on one change, so a delegate that always had one with a quorum could postpone any other.
+	if len(n.proposals.ListAgreed()) > 0 {
+		return
+	}
+	if current != f.previous || config != f.previousConfig {
+		f.uncovered, f.previous, f.previousConfig = map[signing.Hash]bool{}, current, config
+	}
+	for _, change := range n.proposals.ListUnanswered(current.Delegate, self) {
+		digest := change.Digest(config.NetworkID)
+		if f.uncovered[digest] = f.uncovered[digest] || !n.isRoutine(current, config, change.Amendment); !f.uncovered[digest] {
+			n.approveForDelegate(change, current, config)
+		}
+	}
+}
+
+// isRoutine reports whether current covers amendment, and every pending proposal that amendment would end.
+func (n *Node) isRoutine(current *delegation.Delegation, config *genesis.Config, amendment string) bool {
+	next, err := config.Preview(amendment)
+	return err == nil && current.Covers(config, amendment) && n.checkUnbans(amendment) == nil && !slices.ContainsFunc(n.GetProposals(), func(other certificate.Change) bool {
+		return proposals.FindConflict(next, other) != nil && !current.Covers(config, other.Amendment)
+	})
 }
 
 // approveForDelegate signs on the event loop, which orders it with a revocation.

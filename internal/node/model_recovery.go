@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
@@ -84,13 +82,11 @@ func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
 
 // listApprovedRollbacks returns the target rounds of the pending rollbacks that have this node's approval.
 func (n *Node) listApprovedRollbacks() (rounds []uint64) {
-	role := catchup.FindRole(n.GetConfig(), n.options.Key.Public())
-	isOwn := func(approval certificate.Signature) bool { return role.IsMember && approval.Signer == role.Self }
 	for _, change := range n.proposals.List() {
-		if !slices.ContainsFunc(change.Approvals.Signatures, isOwn) {
+		if !n.hasApproved(change) {
 			continue
 		}
-		if rollback := findRollback(role.Config, change.Amendment); rollback != nil {
+		if rollback := findRollback(n.GetConfig(), change.Amendment); rollback != nil {
 			rounds = append(rounds, rollback.Round)
 		}
 	}

@@ -40,6 +40,7 @@ type Node struct {
 	budgets           sharedBudgets
 	tasks             *inbox.Inbox[task]
 	wakeups           chan struct{}
+	newApprovals      chan struct{}
 	snapshot          atomic.Pointer[snapshot]
 	publishSlot       *semaphore.Weighted
 	recentUpdates     recentUpdates
@@ -48,6 +49,8 @@ type Node struct {
 	isDraining        atomic.Bool
 	// explanationWrites maps a round whose records storeExplanations is writing to a channel that it then closes.
 	explanationWrites sync.Map
+	// recentProposals maps the digest of a proposal that Propose has opened within duplicateWindow to the value of now at that time.
+	recentProposals sync.Map
 	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
 	lastLoopTime atomic.Int64
 	// lastBlobRequestTime is the value of now at the last request of a peer for a blob.
@@ -61,7 +64,7 @@ func Start(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now(), done: make(chan struct{}),
-		tasks: inbox.New[task](), wakeups: make(chan struct{}, 1), publishSlot: semaphore.NewWeighted(1),
+		tasks: inbox.New[task](), wakeups: make(chan struct{}, 1), newApprovals: make(chan struct{}, 1), publishSlot: semaphore.NewWeighted(1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	l := &loop{node: n, storage: &storage{sharedStore: sharedStore{n}, advisory: newAdvisoryFiles(options.FS, n.logger)}}
@@ -78,7 +81,8 @@ func Start(options Options) (*Node, error) {
 	n.goroutines.Go(n.announceRosters)
 	n.goroutines.Go(func() { l.storage.advisory.runWriter(n.ctx) })
 	n.goroutines.Go(n.prepareAnomalies)
-	n.goroutines.Go(n.followDelegate)
+	follower := &delegateFollower{node: n, inherited: n.delegation.Load()}
+	n.goroutines.Go(func() { n.runAutomaticVotes(follower) })
 	go func() {
 		l.run()
 		n.closeError = l.close()

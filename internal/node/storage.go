@@ -133,6 +133,7 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 	}
 	s.hasUnsavedRecords = true
 	if len(changes) > 0 {
+		n.wakeAutomaticVotes()
 		if err := n.proposals.Save(n.options.FS); err != nil {
 			return nil, nil, fmt.Errorf("store the proposals: %w", err)
 		}

@@ -35,11 +35,14 @@ var settingScopes = map[string]Scope{
 	"state": Timing, "round_period": Timing, "straggler_timeout": Timing, "link_mbit": Timing, "outer_rate": Training, "outer_momentum": Training,
 }
 
-// Delegation names the full node whose approvals within Scopes a node repeats. It lapses if Delegate no longer has PublicKey.
+// Delegation names the full node whose approvals within Scopes a node repeats. It ends with the first config in which
+// Delegate is no full node or lacks PublicKey.
 type Delegation struct {
 	Delegate  genesis.Participant `json:"delegate"`
 	PublicKey signing.PublicKey   `json:"public_key"`
 	Scopes    []Scope             `json:"scopes"`
+	// FirstRound is that of the config at the time of the delegation.
+	FirstRound uint64 `json:"first_round"`
 	// RoundPeriod and StragglerTimeout are those at the time of the delegation. Timing covers values near them.
 	RoundPeriod      genesis.Duration `json:"round_period"`
 	StragglerTimeout genesis.Duration `json:"straggler_timeout"`
@@ -56,7 +59,7 @@ func New(config *genesis.Config, self, delegate genesis.Participant, scopes []Sc
 	}
 	return &Delegation{
 		Delegate: delegate, PublicKey: config.Members[delegate].PublicKey, Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
-		RoundPeriod: config.Settings.RoundPeriod, StragglerTimeout: getStragglerTimeout(config.Settings),
+		FirstRound: config.FirstRound, RoundPeriod: config.Settings.RoundPeriod, StragglerTimeout: getStragglerTimeout(config.Settings),
 	}, nil
 }
 
@@ -71,9 +74,16 @@ func isRoutineDuration(delegated, current, next genesis.Duration) bool {
 	return current == next || min(current, next) >= delegated/2 && max(current, next) <= 4*delegated
 }
 
-// IsInForce reports whether d is not nil and its delegate is a full node of config with the same key.
-func (d *Delegation) IsInForce(config *genesis.Config) bool {
-	return d != nil && config.IsFull(d.Delegate) && config.Members[d.Delegate].PublicKey == d.PublicKey
+// IsInForce reports whether d is not nil, and its delegate has been a full node with the same key from d.FirstRound until config.
+// getConfig returns the config of an earlier round.
+func (d *Delegation) IsInForce(config *genesis.Config, getConfig func(round uint64) *genesis.Config) bool {
+	for d != nil && config.IsFull(d.Delegate) && config.Members[d.Delegate].PublicKey == d.PublicKey {
+		if config.FirstRound <= max(d.FirstRound, 1) {
+			return true
+		}
+		config = getConfig(config.FirstRound - 1)
+	}
+	return false
 }
 
 // Covers reports whether text is a valid amendment of config, all of which is within d.Scopes.

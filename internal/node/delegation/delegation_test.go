@@ -98,7 +98,7 @@ func FuzzLoad(f *testing.F) {
 		if err := store.WriteFileAtomic(fileSystem, FileName, append(checksum[:], data...)); err != nil {
 			t.Fatal(err)
 		}
-		if loaded, _ := Load(fileSystem); loaded.IsInForce(config) && loaded.Covers(config, "remove = [4]") {
+		if loaded, _ := Load(fileSystem); loaded.IsInForce(config, nil) && loaded.Covers(config, "remove = [4]") {
 			t.Fatalf("%+v covers the removal of a full node", loaded)
 		}
 	})

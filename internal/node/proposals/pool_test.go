@@ -110,6 +110,7 @@ func TestProposalSurvivesExactlyTheChangesThatItDoesNotConflictWith(t *testing.T
 	}
 	const pause, resume = "[settings]\nstate = 'paused'\n", "[settings]\nstate = 'running'\n"
 	const weight, rollback = "[[set_member]]\nparticipant = 6\nweight = 3\n", "[rollback]\nround = 0\nmodel_hash = '%064d'\n"
+	replaceKey := fmt.Sprintf("replace_key = [{participant = 4, public_key = %q}]", testnetwork.NewKey(30).Public())
 	var manyChanges []string
 	for index := range genesis.MaxSurvivedChanges + 1 {
 		manyChanges = append(manyChanges, fmt.Sprintf("[settings]\nban_rounds = %d\n", index+1))
@@ -126,14 +127,21 @@ func TestProposalSurvivesExactlyTheChangesThatItDoesNotConflictWith(t *testing.T
 		"replay":                 {pause, []string{pause, resume}, "absent"},
 		"replay of another text": {pause, []string{"description = 'x'\n" + pause, resume}, "round 2"},
 		"replay of an addition":  {formatAdd(20), []string{formatAdd(20), "remove = [7]\n"}, "absent"},
-		"same participant":       {weight, []string{"unban = [6]\n"}, "participant 6"},
+		"same participant":       {"demote = [4]\n", []string{replaceKey}, "participant 4"},
+		"same weight":            {weight, []string{strings.Replace(weight, "3", "2", 1)}, "weight of participant 6"},
+		"name is free again":     {formatAdd(20), []string{strings.ReplaceAll(formatAdd(21), "new-21", "NEW-20"), "remove = [7]\n"}, "new-20"},
+		"address is free again":  {formatAdd(20), []string{strings.ReplaceAll(formatAdd(21), "host-21", "host-20"), "demote = [7]\n"}, "host-20:1"},
+		"effect is new again":    {pause + "outer_rate = 1.0\n", []string{pause, resume}, "round 2"},
+		"all effects in steps":   {weight + pause, []string{weight, pause, resume}, "round 3"},
+		"rate of a new key":      {replaceKey, []string{"set_member = [{participant = 4, capacity_mbit = 9, weight = 2}]"}, "pending"},
+		"pause before the end":   {"[settings]\nstate = 'ended'\n", []string{pause}, "pending"},
+		"pause and removal":      {"remove = [4]\n" + pause, []string{pause, resume}, "pending"},
 		"two rollbacks":          {fmt.Sprintf(rollback, 1), []string{fmt.Sprintf(rollback, 2)}, "a rollback"},
 		"two departures":         {"demote = [4]\n", []string{"remove = [5]\n"}, "departure of full nodes"},
 		"invalid result":         {weight, []string{"remove = [6]\n"}, "participant 6 is not in the roster"},
 		"end of the run":         {weight, []string{"[settings]\nstate = 'ended'\n"}, "ended all proposals"},
 		"cancellation":           {pause, []string{fmt.Sprintf("cancel = [%q]\n", pauseDigest)}, "cancelled"},
-		"most changes":           {pause, manyChanges[1:], "pending"},
-		"too many changes":       {pause, manyChanges, "that a proposal can survive"},
+		"many changes":           {pause, manyChanges, "pending"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			change, disk := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: test.proposal}, memoryfs.New()
@@ -166,6 +174,23 @@ func TestProposalSurvivesExactlyTheChangesThatItDoesNotConflictWith(t *testing.T
 				}
 			}
 		})
+	}
+}
+
+func TestProposalThatExpiredUnderVersion5StaysExpired(t *testing.T) {
+	base := testnetwork.New(7, 6, func(file *genesis.File) { file.Settings.ProtocolVersion = 5 }).Config
+	config, change := base, certificate.Change{ConfigDigest: base.Digest, Amendment: "settings.state = 'paused'"}
+	for index := range genesis.MaxSurvivedChanges + 1 {
+		if err := change.CheckAmendment(config); err != nil {
+			t.Fatalf("after %d changes: %v", index, err)
+		}
+		config, _ = config.Preview(fmt.Sprintf("set_member = [{participant = 4, weight = %d}]", index+2))
+	}
+	demotion := certificate.Change{ConfigDigest: base.Digest, Amendment: "demote = [4]"}
+	for expected, change := range map[string]certificate.Change{"that a proposal can survive": change, "participant 4": demotion} {
+		if conflict := FindConflict(config, change); conflict == nil || !strings.Contains(conflict.Reason, expected) {
+			t.Errorf("%q has the conflict %v, expected %q", change.Amendment, conflict, expected)
+		}
 	}
 }
 

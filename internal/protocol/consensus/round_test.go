@@ -107,6 +107,26 @@ func TestFlushOrTheEndOfTheGracePeriodSendsAnIncompleteBatchOfVerdicts(t *testin
 	}
 }
 
+func TestEndOfTheRunLosesToAnyOtherChange(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	other := certificate.Change{ConfigDigest: c.Config.Digest, Amendment: "settings.ban_rounds = 7"}
+	end := other
+	for index := 0; end.Digest(c.Config.NetworkID).String() >= other.Digest(c.Config.NetworkID).String(); index++ {
+		end.Amendment = "settings.state = 'ended'" + strings.Repeat("\n", index)
+	}
+	for index, change := range []certificate.Change{end, other} {
+		change.Approvals = c.Certify(change.Message(c.Config.NetworkID))
+		if err := c.nodes[index].AddChange(0, change); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.runUntil(2 * time.Second)
+	c.publish(4)
+	if decision := c.runToDecision(time.Second); decision.Amendment != other.Amendment {
+		t.Errorf("amendment is %q, expected %q", decision.Amendment, other.Amendment)
+	}
+}
+
 func TestSmallestChangeIsDecided(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	var expected certificate.Change

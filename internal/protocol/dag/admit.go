@@ -1,7 +1,6 @@
 package dag
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -201,10 +200,9 @@ func (g *Graph) checkNovelty(c *candidate, selfParent *Event) error {
 		return errors.New("the ticket adds nothing to the self-parent")
 	}
 	if c.Change != nil {
-		digest := c.Change.Digest(g.Config.NetworkID)
 		value := g.view.Get(g.Space.GetChangeSlot())
-		if value.Level == lattice.Accept && bytes.Compare(digest[:], g.changes[value.Variant].digest[:]) >= 0 {
-			return fmt.Errorf("change %s adds nothing to the self-parent", digest.Short())
+		if value.Level == lattice.Accept && g.getChangeRank(*c.Change) >= g.changes[value.Variant].rank {
+			return fmt.Errorf("change %s adds nothing to the self-parent", c.Change.Digest(g.Config.NetworkID).Short())
 		}
 	}
 	return nil

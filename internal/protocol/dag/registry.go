@@ -27,6 +27,7 @@ type registry struct {
 type registeredChange struct {
 	certificate.Change
 	digest signing.Hash
+	rank   string
 }
 
 func newRegistry(config *genesis.Config, space *lattice.Space) registry {
@@ -79,7 +80,7 @@ func (g *Graph) prefersVariant(slot lattice.Slot, first, second int) bool {
 	if slot == g.Space.GetSeedSlot() {
 		return bytes.Compare(g.ticketOutputs[first][:], g.ticketOutputs[second][:]) < 0
 	}
-	return bytes.Compare(g.changes[first].digest[:], g.changes[second].digest[:]) < 0
+	return g.changes[first].rank < g.changes[second].rank
 }
 
 func (g *Graph) checkHeaderRound(header certificate.Header) error {
@@ -188,12 +189,21 @@ func (g *Graph) AddChange(change certificate.Change) error {
 	return nil
 }
 
+// getChangeRank parses the amendment only of a change that is not registered.
+func (g *Graph) getChangeRank(change certificate.Change) string {
+	digest := change.Digest(g.Config.NetworkID)
+	if variant := slices.IndexFunc(g.changes, func(known registeredChange) bool { return known.digest == digest }); variant >= 0 {
+		return g.changes[variant].rank
+	}
+	return change.Rank(g.Config)
+}
+
 func (g *Graph) registerChange(change certificate.Change) lattice.Value {
 	digest := change.Digest(g.Config.NetworkID)
 	variant := slices.IndexFunc(g.changes, func(known registeredChange) bool { return known.digest == digest })
 	if variant < 0 {
 		change.Approvals.Signatures = slices.Clone(change.Approvals.Signatures)
-		variant, g.changes = len(g.changes), append(g.changes, registeredChange{change, digest})
+		variant, g.changes = len(g.changes), append(g.changes, registeredChange{change, digest, change.Rank(g.Config)})
 	}
 	value := lattice.Value{Level: lattice.Accept, Variant: variant}
 	g.known.JoinValue(g.Space.GetChangeSlot(), value)

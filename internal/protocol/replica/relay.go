@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 )
 
 func (r *Replica) advanceRelay() {
@@ -38,20 +42,29 @@ func (r *Replica) handleRelayedRecords(input *catchup.Input, wasBehindConfig boo
 	}
 	if wasBehindConfig && !r.isBehindConfig(input.Peer) {
 		r.relay.Resend(input.Peer, r.head.Config)
+		r.relay.ExpectChanges(r.now)
 	}
 }
 
-// submitApprovedChange gives the open round the approved proposal with the lowest digest, which the vote also prefers.
+// submitApprovedChange gives the open round the approved proposal with the lowest rank, which the vote also prefers.
 func (r *Replica) submitApprovedChange() {
 	round := r.round
-	if round == nil || round.consensus == nil || round.state >= stateDecided || round.hasSubmittedChange {
+	if round == nil || round.consensus == nil || round.state >= stateDecided || round.hasSubmittedChange || round.Config != r.head.Config {
 		return
 	}
+	quorum := round.Config.Quorum()
+	approved := map[string]certificate.Change{}
 	for _, change := range r.storage.ListChanges() {
-		if quorum := round.Config.Quorum(); len(change.Approvals.Signatures) >= quorum && round.Config == r.head.Config {
-			round.hasSubmittedChange, change.Approvals.Signatures = true, change.Approvals.Signatures[:quorum]
-			r.logIgnoredInput("change", round.consensus.AddChange(r.now, change))
-			return
+		if len(change.Approvals.Signatures) >= quorum {
+			approved[change.Rank(round.Config)] = change
 		}
 	}
+	if len(approved) > 0 {
+		change := approved[slices.Min(slices.Collect(maps.Keys(approved)))]
+		round.hasSubmittedChange, change.Approvals.Signatures = true, change.Approvals.Signatures[:quorum]
+		r.logIgnoredInput("change", round.consensus.AddChange(r.now, change))
+	}
 }
+
+// GetDirectoryState is that of the signer.
+func (r *Replica) GetDirectoryState() signer.DirectoryState { return r.signer.GetDirectoryState() }

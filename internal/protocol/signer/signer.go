@@ -94,6 +94,7 @@ type Machine interface {
 	CloseRound()
 	AdoptsOwnEvents(round uint64) bool
 	GetPermission() Permission
+	GetDirectoryState() DirectoryState
 	MaySignModel(session certificate.Session) bool
 	GetOwnHeader() *certificate.Header
 	GetRefusal() Refusal
@@ -125,6 +126,8 @@ type Signer struct {
 	// isFirstStart says that the directory comes from init, and that no process with the key is known to have registered.
 	isFirstStart    bool
 	isRecordChanged bool
+	// wasDirectoryOutdated outlasts the abstention.
+	wasDirectoryOutdated bool
 
 	now       time.Duration
 	isChanged bool
@@ -174,6 +177,7 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 		s.role = catchup.FindRole(head.Config, s.options.Key.Public())
 	}
 	s.head, s.history = head, history
+	s.checkDirectory()
 	s.followDecision()
 	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
 	if history == catchup.StateCurrent || history == catchup.StateOverdue {

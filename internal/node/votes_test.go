@@ -1,0 +1,179 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/delegation"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+// proposeAndSpread returns once the other nodes have had time to receive and repeat the approvals.
+func proposeAndSpread(w *nodetest.Network, amendment string, approvers ...*nodetest.Lab) (change certificate.Change) {
+	for _, lab := range approvers {
+		change = nodetest.Must(lab.Propose(w.Context, amendment))
+	}
+	time.Sleep(4 * time.Second)
+	return change
+}
+
+func hasApproval(w *nodetest.Network, lab *nodetest.Lab, change certificate.Change) bool {
+	return slices.ContainsFunc(lab.GetProposals(), func(pending certificate.Change) bool {
+		return pending.Amendment == change.Amendment && slices.ContainsFunc(pending.Approvals.Signatures, func(approval certificate.Signature) bool {
+			return int(approval.Signer) == lab.Index
+		})
+	})
+}
+
+func delegateTo(w *nodetest.Network, delegate genesis.Participant, scope delegation.Scope, delegators ...*nodetest.Lab) {
+	for _, lab := range delegators {
+		nodetest.Must(lab.Delegate(w.Context, delegate, []delegation.Scope{scope}))
+	}
+}
+
+// See journal/bugs/bug-ended-delegation-returns.md.
+func TestDelegationOfAnOldDirectoryEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		isColdBackup, isRestored bool
+		recovery                 signer.Recovery
+	}{
+		"crash":                  {},
+		"backup with the flag":   {true, true, signer.RecoveryRestored},
+		"backup without a flag":  {true, true, signer.RecoveryAutomatic},
+		"copy of a running node": {false, true, signer.RecoveryAutomatic},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				lab := w.Labs[1]
+				w.WaitForAccept(lab)
+				delegateTo(w, 0, delegation.Timing, lab)
+				if test.isColdBackup {
+					lab.Stop()
+				}
+				backup := lab.Disk.Clone()
+				if test.isColdBackup {
+					lab.Start()
+				}
+				w.WaitForRound(w.WaitForAccept(lab) + 2)
+				if test.isRestored {
+					w.Require(lab.RevokeDelegation(w.Context))
+				}
+				if lab.Kill(); test.isRestored {
+					lab.Disk = backup
+				}
+				change := proposeAndSpread(w, "settings.link_mbit = 7.0", w.Labs[0])
+				for _, recovery := range []signer.Recovery{test.recovery, signer.RecoveryAutomatic} {
+					lab.Start(func(options *node.Options) { options.Recovery = recovery })
+					w.WaitForAccept(lab)
+					time.Sleep(4 * time.Second)
+					if isApproved := hasApproval(w, lab, change); isApproved == test.isRestored || (lab.GetDelegation() == nil) != test.isRestored {
+						t.Fatalf("the approval is %v and the delegation %v, expected both only without a restore", isApproved, lab.GetDelegation())
+					}
+					lab.Stop()
+				}
+			})
+		})
+	}
+}
+
+func TestLapsedDelegationDoesNotReturn(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 7, FullNodes: 7, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		online, offline := w.Labs[0], w.Labs[5]
+		delegateTo(w, 6, delegation.Labs, online, offline)
+		offline.Stop()
+		applyAmendment(w, genesis.Amendment{Demote: []genesis.Participant{6}}, w.Labs[:5]...)
+		applyAmendment(w, genesis.Amendment{Promote: []genesis.Promotion{{Participant: 6, Address: w.Labs[6].Address}}}, w.Labs[:5]...)
+		offline.Start()
+		w.WaitForAccept(offline)
+		change := proposeAndSpread(w, "set_member = [{participant = 6, weight = 9}]", w.Labs[6])
+		for _, lab := range []*nodetest.Lab{online, offline} {
+			if lab.GetDelegation() != nil || hasApproval(w, lab, change) {
+				t.Errorf("lab %d follows %v, expected no delegate", lab.Index, lab.GetDelegation())
+			}
+		}
+		delegateTo(w, 6, delegation.Labs, online)
+		w.WaitUntil("a new delegation approves", func() bool { return hasApproval(w, online, change) })
+	})
+}
+
+// See journal/bugs/bug-delegate-ends-proposals.md.
+func TestDelegateNeitherEndsNorPostponesAVoteOutsideItsScope(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		delegate := w.Labs[0]
+		delegateTo(w, 0, delegation.Timing, w.Labs[1:3]...)
+		replacement := proposeAndSpread(w, fmt.Sprintf("replace_key = [{participant = 0, public_key = %q}]", testnetwork.NewKey(9).Public()), w.Labs[3], w.Labs[1])
+		proposeAndSpread(w, "set_member = [{participant = 0, capacity_mbit = 999}]", delegate)
+		runRounds(w, 2, 2)
+		if capacity := w.Labs[2].GetConfig().CapacityMbit(0); capacity != 999 || !hasApproval(w, w.Labs[1], replacement) {
+			t.Fatalf("the capacity is %v and the proposals are %v, expected 999 and the replacement", capacity, w.Labs[1].GetProposals())
+		}
+		proposeAndSpread(w, "settings.straggler_timeout = '10m'", w.Labs[3])
+		if change := proposeAndSpread(w, "settings.straggler_timeout = '6s'", delegate); hasApproval(w, w.Labs[2], change) {
+			t.Error("a delegator approves a change that would end a proposal outside the scope")
+		}
+		nodetest.Must(w.Labs[2].Approve(w.Context, replacement.Digest(w.Config.NetworkID)))
+		if change := proposeAndSpread(w, "settings.link_mbit = 7.0", delegate); hasApproval(w, w.Labs[2], change) {
+			t.Error("a delegator approves a change that competes with one that has its quorum")
+		}
+	})
+}
+
+// See journal/bugs/bug-end-overtakes-approved-change.md.
+func TestEndOfTheRunFollowsTheApprovedChanges(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		voters := w.Labs[:3]
+		proposeAndSpread(w, "settings.link_mbit = 7.0", voters...)
+		earlierDigest := proposeAndSpread(w, "settings.ban_rounds = 7", voters...).Digest(w.Config.NetworkID)
+		end := certificate.Change{ConfigDigest: w.Config.Digest}
+		for index := 0; index == 0 || end.Digest(w.Config.NetworkID).String() > earlierDigest.String(); index++ {
+			end.Amendment = fmt.Sprintf("description = '%d'\nsettings.state = 'ended'", index)
+		}
+		requireRefusal := func(amendment string) {
+			if _, err := w.Labs[3].Propose(w.Context, amendment); !strings.Contains(fmt.Sprint(err), "has its quorum") {
+				t.Errorf("the proposal %q gives error %v, expected one that names the approved change", amendment, err)
+			}
+		}
+		requireRefusal("settings.ban_rounds = 8")
+		proposeAndSpread(w, end.Amendment, voters...)
+		requireRefusal("settings.outer_rate = 0.5")
+		for round := uint64(2); w.Labs[3].GetConfig().Settings.State != genesis.Ended; round++ {
+			w.RunRound(round)
+		}
+		if settings := w.Labs[3].GetConfig().Settings; settings.BanRounds != 7 || settings.LinkMbit != 7 {
+			t.Errorf("the final settings are %+v, expected both earlier changes", settings)
+		}
+	})
+}
+
+// See journal/bugs/bug-same-proposal-splits-quorum.md.
+func TestProposalsWithOneTextUnderTwoConfigsShareAQuorum(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		const amendment = "settings.ban_rounds = 7"
+		late := w.Labs[3]
+		late.Stop()
+		earlier := proposeAndSpread(w, amendment, w.Labs[:2]...)
+		config := applyAmendment(w, genesis.Amendment{Settings: map[string]any{"outer_rate": 0.5}}, w.Labs[:3]...)
+		late.Start()
+		if later := nodetest.Must(late.Propose(w.Context, amendment)); later.ConfigDigest != config.Digest {
+			t.Fatalf("the node has received the proposal of config %s before its own, expected a duplicate", earlier.ConfigDigest)
+		}
+		w.WaitUntil("the change is in force", func() bool { return late.GetConfig().Settings.BanRounds == 7 && len(late.GetProposals()) == 0 })
+	})
+}
