@@ -13,8 +13,6 @@ data:
     api_address = "0.0.0.0:7100"
     api_certificate_file = "api.crt"
     api_key_file = "api.key"
-    # Full nodes that you trust. They reveal the key of an update whose pod is gone.
-    reveal_delegates = [0, 1]
 ---
 apiVersion: batch/v1
 kind: Job

@@ -324,13 +324,7 @@ func (s successor) buildNodeFiles(config node.ConfigFile, genesisText []byte) (_
 		}
 		*path = name
 	}
-	var revealDelegates []genesis.Participant
-	for _, previous := range config.RevealDelegates {
-		if participant, survives := s.participants[previous]; survives {
-			revealDelegates = append(revealDelegates, participant)
-		}
-	}
-	config.RevealDelegates, config.PeerAddresses = revealDelegates, s.selectPeerAddresses(config.PeerAddresses)
+	config.PeerAddresses = s.selectPeerAddresses(config.PeerAddresses)
 	return &config, files, nil
 }
 

@@ -134,7 +134,7 @@ func (c *nodeCommand) buildOptions(config *node.ConfigFile) (node.Options, error
 	if options.Genesis, options.Key, err = loadIdentity(config.GenesisFile, config.KeyFile); err != nil {
 		return options, err
 	}
-	options.PeerAddresses, options.RevealDelegates = config.PeerAddresses, config.RevealDelegates
+	options.PeerAddresses = config.PeerAddresses
 	if options.Bootstrap, err = config.LoadBootstrap(options.Genesis); err != nil {
 		return options, inputError{err}
 	}

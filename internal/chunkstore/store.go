@@ -227,6 +227,15 @@ func (r *Round) StorePayload(sealed *update.Payload) error {
 	})
 }
 
+// Sync makes the stored segments of the open round durable.
+func (s *Store) Sync() error {
+	r := s.round.Load()
+	if r == nil {
+		return ErrClosed
+	}
+	return r.runIfOpen(func() error { return r.reportFailure(r.syncWrites(r.file.writeCount.Load())) })
+}
+
 // isIntact reports whether frame is stored and passes its checksums.
 func (r *Round) isIntact(frame update.Frame) bool {
 	id := frame.GetID()

@@ -38,8 +38,6 @@ type ConfigFile struct {
 	AdvertisedAddress string `toml:"advertised_address,omitempty"`
 	// PeerAddresses overrides the addresses of full nodes, by participant number.
 	PeerAddresses map[genesis.Participant]string `toml:"peer_addresses,omitempty"`
-	// RevealDelegates is Options.RevealDelegates.
-	RevealDelegates []genesis.Participant `toml:"reveal_delegates,omitempty"`
 	// BootstrapFile is a recent round document, whose roster names the full nodes to contact.
 	BootstrapFile string `toml:"bootstrap_file,omitempty"`
 	APIAddress    string `toml:"api_address"`
@@ -104,11 +102,6 @@ func parseConfigFile(data []byte, directory string) (*ConfigFile, error) {
 	for participant, address := range config.PeerAddresses {
 		if err := genesis.ValidateAddress(address); err != nil {
 			return nil, fmt.Errorf("peer_addresses.%d: %w", participant, err)
-		}
-	}
-	for _, participant := range config.RevealDelegates {
-		if participant >= genesis.MaxMembers {
-			return nil, fmt.Errorf("reveal_delegates has %d, expected the participant number of a full node", participant)
 		}
 	}
 	if config.LogFormat != "text" && config.LogFormat != "json" {

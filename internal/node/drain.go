@@ -14,9 +14,8 @@ var ErrUndelivered = errors.New("stopped before the update was delivered")
 // drainOutageTimeout bounds each outage that Drain waits out: the node has no neighbour, or round 1 lacks the quorum that starts its timer.
 const drainOutageTimeout = 10 * time.Second
 
-// Drain prepares Close: the node takes no further update, and delivers the one that it has signed. A sealed update counts
-// only if its key is revealed at the closing, so Drain waits until the upload is complete and one of
-// Options.RevealDelegates has the key, or else until the round has its model. So does a node that holds another lab's key.
+// Drain prepares Close: the node takes no further update, and delivers the one that it has signed. It waits until enough
+// full nodes have stored the update's pieces and key shares, or else until the round has its model.
 // It returns earlier if the round stalls or does not start, the node is isolated or ctx ends, and then
 // with ErrUndelivered unless the round is decided.
 func (n *Node) Drain(ctx context.Context) error {
@@ -25,12 +24,12 @@ func (n *Node) Drain(ctx context.Context) error {
 	if n.publishSlot.Acquire(ctx, 1) == nil {
 		n.publishSlot.Release(1)
 	}
-	holdsKeys, _ := callOnLoop(ctx, n, func(l *loop) (bool, error) { // The wait below returns the same errors.
-		l.replica.DelegateKey(n.now())
-		return l.replica.HoldsDelegatedKeys(), nil
+	_, _ = callOnLoop(ctx, n, func(l *loop) (struct{}, error) { // The wait below returns the same errors.
+		l.replica.CollectReceipts(n.now())
+		return struct{}{}, nil
 	})
 	initial := n.GetStatus()
-	if !initial.Published && !holdsKeys {
+	if !initial.Published {
 		// A restarted node learns of its header from the WAL, which a disk failure or a missing base model keeps closed.
 		initial.Round = initial.DecidedRound + 1
 		if header, err := n.findEarlierHeader(initial.Round); header == nil {
@@ -39,19 +38,14 @@ func (n *Node) Drain(ctx context.Context) error {
 	}
 	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round,
 		"time_to_deadline", initial.TimeToDeadline.Round(time.Second))
-	for _, delegate := range n.options.RevealDelegates {
-		if !n.chain.GetHead().Config.IsFull(delegate) {
-			n.logger.Warn("reveal_delegates names a participant that is not a full node", "participant", delegate)
-		}
-	}
-	hasDelegatedKey := false
+	isStored := false
 	isOver := func(current *snapshot, status Status) bool {
-		hasDelegatedKey = hasDelegatedKey || current.HasDelegatedKey
-		return hasDelegatedKey || status.Round > initial.Round || status.Phase == PhaseStalled
+		isStored = isStored || current.IsUpdateStored
+		return isStored || status.Round > initial.Round || status.Phase == PhaseStalled
 	}
 	err := n.waitUntilDrained(ctx, isOver)
-	if hasDelegatedKey {
-		n.logger.Info("the update is uploaded, and a delegate will reveal its key", "round", initial.Round)
+	if isStored {
+		n.logger.Info("the update is stored, and counts without this node", "round", initial.Round)
 		return nil
 	}
 	status := n.GetStatus()
@@ -61,7 +55,7 @@ func (n *Node) Drain(ctx context.Context) error {
 	if err == nil {
 		err = errors.New(status.StallReason)
 	}
-	return fmt.Errorf("%w: round %d is not decided, and its update counts only if the node runs when the round closes: %w",
+	return fmt.Errorf("%w: round %d is not decided, and too few full nodes have confirmed that they store its update: %w",
 		ErrUndelivered, initial.Round, cmp.Or(context.Cause(ctx), err))
 }
 

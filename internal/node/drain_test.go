@@ -25,7 +25,7 @@ func requireAccepted(t *testing.T, w *nodetest.Network, round uint64, lab *nodet
 	}
 }
 
-// The node is not started again, so Drain must cover the closing and the wait for the key.
+// The node is not started again, so its key comes from the shares.
 func TestCleanStopAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
@@ -39,7 +39,7 @@ func TestCleanStopAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 		"full node at the deadline":   {3, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
 		"light node at the deadline":  {4, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
 		"early closing":               {4, 2 * time.Minute, 100 * time.Second, true, 5 * time.Second},
-		"far deadline":                {4, 4 * time.Minute, 3 * time.Minute, false, 3*time.Minute + 5*time.Second},
+		"far deadline":                {4, 4 * time.Minute, 3 * time.Minute, false, 5 * time.Second},
 		"far deadline, early closing": {4, 6 * time.Minute, 5 * time.Minute, true, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,15 +68,19 @@ func TestCleanStopAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 }
 
 func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+	nodetest.Run(t, nodetest.Options{Labs: 7, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		measureDrain := func(ctx context.Context, lab *nodetest.Lab, expected error) time.Duration {
 			start := time.Now()
 			w.RequireErrorIs(lab.Drain(ctx), expected)
 			return time.Since(start)
 		}
-		w.Labs[0].MustPublish(1)
-		w.Labs[1].MustPublish(1)
+		// One full node is too few to store an update.
+		for _, lab := range w.Labs[1:4] {
+			lab.Stop()
+		}
+		w.Labs[5].MustPublish(1)
+		w.Labs[6].MustPublish(1)
 		if duration := measureDrain(w.Context, w.Labs[4], nil); duration > 0 {
 			t.Errorf("Drain took %v without an update", duration)
 		}
@@ -85,13 +89,11 @@ func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
 		}
 		secondSignal, cancel := context.WithTimeout(w.Context, time.Second)
 		defer cancel()
-		if duration := measureDrain(secondSignal, w.Labs[0], node.ErrUndelivered); duration != time.Second {
+		if duration := measureDrain(secondSignal, w.Labs[5], node.ErrUndelivered); duration != time.Second {
 			t.Errorf("Drain took %v with a context that ended after 1s", duration)
 		}
-		w.Labs[2].Stop()
-		w.Labs[3].Stop()
-		if duration := measureDrain(w.Context, w.Labs[1], node.ErrUndelivered); duration > 40*time.Second || w.Labs[1].GetStatus().Phase != node.PhaseStalled {
-			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[1].GetStatus().Phase)
+		if duration := measureDrain(w.Context, w.Labs[6], node.ErrUndelivered); duration > 40*time.Second || w.Labs[6].GetStatus().Phase != node.PhaseStalled {
+			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[6].GetStatus().Phase)
 		}
 	})
 }

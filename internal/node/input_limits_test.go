@@ -25,6 +25,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -64,7 +65,7 @@ func (s *inputSweep) findLargestSample(channel machine.Channel) []byte {
 
 func (s *inputSweep) listGossipLimits() []fieldLimit {
 	creatorCount, lastMember := len(s.Config.FullNodes), len(s.Config.Members)-1
-	streamCount := (int(gossip.NoteClosed) + 1) * creatorCount
+	streamCount := (int(gossip.NotePads) + 1) * creatorCount
 	encode := func(batch *gossip.Batch) []byte { return nodetest.Must(proto.Marshal(batch)) }
 	encodeNotes := func(kind gossip.NoteKind, count, bodyBytes int) []byte {
 		batch, body := new(gossip.Batch), make([]byte, bodyBytes)
@@ -211,6 +212,9 @@ func (s *inputSweep) listLimits(kind inputType) []fieldLimit {
 	case machine.ChannelExplain:
 		request := encodeExplainRequest(1)
 		return []fieldLimit{{"request bytes", len(request), func(count int) []byte { return resize(request, count) }}}
+	case machine.ChannelShares:
+		listBytes := len(nodetest.Must(keyshare.DecodeRequest(s.findLargestSample(kind.channel))).List)
+		return []fieldLimit{{"list bytes", listBytes, func(count int) []byte { return keyshare.Request{Round: s.round, List: make([]byte, count)}.Encode() }}}
 	}
 	panic(fmt.Sprintf("channel %v has no limits", kind.channel))
 }

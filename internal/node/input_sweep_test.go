@@ -59,6 +59,7 @@ var inputTypes = []inputType{
 	{machine.ChannelResult, false, nil},
 	{machine.ChannelBlob, true, nil},
 	{machine.ChannelExplain, true, nil},
+	{machine.ChannelShares, true, nil},
 }
 
 func (i inputType) getMaxBytes() int {

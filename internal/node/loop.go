@@ -56,7 +56,7 @@ func (l *loop) open() (err error) {
 		Key: n.options.Key, Storage: l.storage, History: modelstore.History{Chain: n.chain}, Model: heldModel, Random: newRandom(),
 		PartialCheckpointRound: n.models.GetPartialCheckpointRound(),
 		Recovery:               n.options.Recovery, Bootstrap: n.options.Bootstrap, Factory: n.options.Factory, Logger: n.logger,
-		LockID: store.IdentifyLock(n.lock), ConfirmStart: l.requireListener, RevealDelegates: n.options.RevealDelegates,
+		LockID: store.IdentifyLock(n.lock), ConfirmStart: l.requireListener,
 		UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})
 	if err != nil {

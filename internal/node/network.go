@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
@@ -99,6 +100,9 @@ func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel 
 		syncRegistrations = l.replica.PrepareRegistrationSync()
 		return reply, err
 	})
+	if err == nil && channel == machine.ChannelShares && keyshare.IsReceiptRequest(request) {
+		return reply, n.chunks.Sync()
+	}
 	if err != nil || channel != machine.ChannelSigner {
 		return reply, err
 	}

@@ -43,8 +43,6 @@ type Options struct {
 	// PeerAddresses overrides the roster and the address records. It lets a node
 	// reach a network whose full nodes have all moved.
 	PeerAddresses map[genesis.Participant]string
-	// RevealDelegates are the full nodes to which Drain hands the seal key of the own update.
-	RevealDelegates []genesis.Participant
 	// Bootstrap, if set, is a later configuration than Genesis that the caller has
 	// verified. The node contacts its full nodes until its own chain reaches it.
 	Bootstrap *genesis.Config

@@ -19,6 +19,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -133,6 +134,8 @@ func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
 				data, burst = blob.EncodeRequest(s.getInitialCheckpoint(), 0), 3
 			case machine.ChannelExplain:
 				data, burst = encodeExplainRequest(s.round), 1024
+			case machine.ChannelShares:
+				data = keyshare.Request{Round: s.round}.Encode()
 			}
 			start, before := time.Now(), countAllocatedBytes()
 			responseCount := s.floodWithReconnects(kind, min(max(burst, 8), 600), func() []byte { return data })

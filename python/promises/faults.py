@@ -455,17 +455,18 @@ async def erase_disk_during_handover(network: Network, generator: Random) -> Non
 # Departures
 
 
-async def stop_with_delegates(network: Network, generator: Random) -> None:
-    """A lab stops after its update, and returns after the decision. Meanwhile one delegate fails, or both restart."""
+async def stop_after_update(network: Network, generator: Random) -> None:
+    """A lab stops after its update, and returns after the decision. Meanwhile other full nodes fail or restart."""
     node = generator.choice([node for node in network.nodes if node.weight])
     await wait_for_queued_update(network, node)
     number = max(node.queued_updates, default=0)
     await network.stop_node(node)
-    delegates = generator.sample(network.list_delegates(node), 2)[: network.fault_bound - node.is_full]
+    others = [other for other in network.full if other is not node]
+    holders = generator.sample(others, network.fault_bound - node.is_full)
     if generator.random() < 0.5:
-        await crash_nodes(network, delegates, 0)
+        await crash_nodes(network, holders, 0)
     else:
-        await generator.choice(OUTAGES)(network, delegates[:1], network.period)
+        await generator.choice(OUTAGES)(network, holders, network.period)
     await network.wait_until(lambda: network.decided_round >= number, network.get_current_period() + 60)
     network.start_nodes([node])
 

@@ -19,7 +19,7 @@ def check_timely_updates(record: Record) -> Assertions:
                 record.tallies["updates accepted"] += 1
                 closing_time = record.closing_times.get(number, 0)
                 is_down = record.get_states(node, closing_time - 1, record.decided[None].get_time(number)) == {"down"}
-                record.tallies["updates accepted through delegates"] += is_down and bool(record.get_delegates(node))
+                record.tallies["updates accepted while their node was down"] += is_down
                 yield True, ""
             elif weight:
                 excuse = find_excuse(record, node, number)
@@ -41,10 +41,8 @@ def find_excuse(record: Record, node: int, number: int) -> str | None:
         ) - RECONNECT_SECONDS
         start = last_chance if queued["end"] < last_chance else queued["start"]
         if exit_time := record.get_clean_exit_time(node, queued["start"], decision_time):
-            # Exit code 0 says that the update is delivered, and that a delegate has its key unless the round is decided.
+            # Exit code 0 says that the update is stored, unless the round is decided.
             has_failed = bool(record.get_states(node, queued["start"], exit_time - 0.1) & OUTAGE_STATES)
-            delegates = record.get_delegates(node)
-            has_failed |= bool(delegates) and not any(record.is_connected(d, start, decision_time) for d in delegates)
         else:
             has_failed = bool(record.get_states(node, start, decision_time) & OUTAGE_STATES)
         has_failed |= any(record.is_awaiting_quorum(node, time) for time in (last_chance, decision_time))

@@ -122,16 +122,6 @@ class Network:
     def list_members(self) -> list[Node]:
         return [node for node in self.nodes if node.is_member]
 
-    def list_delegates(self, node: Node) -> list[Node]:
-        return [self.full[(node.index + offset) % len(self.full)] for offset in (1, 2)]
-
-    def configure_delegates(self) -> None:
-        """Set `reveal_delegates` of every node, before its first start."""
-        for node in self.nodes:
-            path, indexes = node.directory / "node.toml", [delegate.index for delegate in self.list_delegates(node)]
-            path.write_text(f"reveal_delegates = {indexes}\n{path.read_text()}")
-            self.record_event("delegates", node=node.index, delegates=indexes)
-
     def _run_command(self, *arguments: str) -> None:
         subprocess.run([self.binary, *arguments], cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
 

@@ -324,9 +324,6 @@ class Record:
             for time, loss_round in self.list_disk_losses(node)
         )
 
-    def get_delegates(self, node: int) -> list[int]:
-        return next((event["delegates"] for event in self.by_kind["delegates"] if event["node"] == node), [])
-
     def get_clean_exit_time(self, node: int, start: float, end: float) -> float | None:
         """Return when the process that ran at `start` exited with 0, if that was before `end`."""
         exits = (e for e in self.events if e["kind"] in ("exit", "kill") and e["node"] == node and e["end"] >= start)

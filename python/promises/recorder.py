@@ -41,7 +41,7 @@ PROFILES: dict[str, list[Fault]] = {
     "resources": [faults.exhaust_descriptors, faults.fail_writes],
     "disks": [faults.erase_minority_disks, faults.restore_minority_snapshots, faults.erase_disks_in_turn],
     "handovers": [faults.erase_disk_during_handover],
-    "departures": [faults.stop_with_delegates, faults.send_departures],
+    "departures": [faults.stop_after_update, faults.send_departures],
     "models": [faults.crash_before_fragment_write, faults.damage_model_files],
     "long": [faults.outlast_retention, faults.move_outage, faults.drop_minority_connections, faults.restart_in_turn],
     "uploads": [faults.interrupt_uploads, faults.interrupt_receivers, faults.reset_links_during_upload],
@@ -160,8 +160,6 @@ async def run_network(network: Network, options: Options, generator: Random) -> 
         if node.weight:
             network.spawn_task(clients.run_trainer(network, node, clients.Workload(options.seed, options.early_share)))
     profile = [FAULTS[name] for name in options.faults] or PROFILES[options.profile]
-    if faults.stop_with_delegates in profile:
-        network.configure_delegates()
     plan: list[Fault] = []
     while await wait_for_recovery(network) and network.get_time() < options.seconds:
         plan = plan or generator.sample(profile, len(profile))

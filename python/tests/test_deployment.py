@@ -72,7 +72,6 @@ def start_job(command: list[Any], directory: Path, binary: Path) -> Iterator[sub
 class SlurmJob:
     def __init__(self, directory: Path, api_address: str) -> None:
         self._config_file = directory / "node" / "node.toml"
-        self._config_file.write_text("reveal_delegates = [0, 1]\n" + self._config_file.read_text())
 
     def prepare_command(self) -> list[Any]:
         shutil.rmtree(self._config_file.with_name("data"))

@@ -81,18 +81,17 @@ def test_only_an_own_outage_at_the_closing_excuses_a_queued_update(events: list[
 
 
 @pytest.mark.parametrize(
-    ("exit_code", "down_delegates", "expected"),
-    [(0, (), None), (0, (1,), None), (0, (1, 2), AFTER_202), (1, (), AFTER_202)],
+    ("exit_code", "down_nodes", "expected"),
+    [(0, (), None), (0, (1,), None), (0, (1, 2), None), (1, (), AFTER_202)],
 )
-def test_clean_stop_is_no_excuse_while_a_delegate_runs(
-    exit_code: int, down_delegates: tuple[int, ...], expected: str | None
+def test_clean_stop_is_no_excuse(
+    exit_code: int, down_nodes: tuple[int, ...], expected: str | None
 ) -> None:
     record = build_record(
         *build_publish(25),
-        {"kind": "delegates", "end": 0, "node": LAB, "delegates": [1, 2]},
         {"kind": "exit", "end": 27, "node": LAB, "exit_code": exit_code},
         build_topology(27, LAB),
-        build_topology(30, LAB, *down_delegates),
+        build_topology(30, LAB, *down_nodes),
     )
     assert find_excuse(record, LAB, 2) == expected
 

@@ -69,3 +69,11 @@ def test_config_digest_must_be_that_of_the_document_or_an_earlier_one(tmp_path: 
     command = [sys.executable, "-S", "-m", "jinhollow_verify", "--genesis", str(DIRECTORY / "genesis.toml")]
     for digest, expected_code in {document["config_digest"]: 0, GENESIS.digest.hex(): 0, 64 * "1": 1, "12": 2}.items():
         assert subprocess.call([*command, "--config-digest", digest, document_file]) == expected_code
+
+
+@pytest.mark.parametrize("number", ["4.25", "1e5", "1.5e-07"])
+def test_number_may_end_after_any_read(monkeypatch: pytest.MonkeyPatch, number: str) -> None:
+    for read_size in range(1, len(number) + 1):
+        monkeypatch.setattr(stream, "_MIN_READ_CHARACTERS", read_size)
+        reader = stream._JSONReader(io.BufferedReader(io.BytesIO(f"{number}, 0".encode())))
+        assert reader.read_value() == float(number)

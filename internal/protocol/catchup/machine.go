@@ -87,9 +87,6 @@ type openRound struct {
 	// signatureTimeout is when the certificate of a locally decided table is overdue.
 	signatureTimeout machine.Deadline
 	delivery
-	delegation *query
-	// delegationEnd is when one delegate that has the key suffices.
-	delegationEnd time.Duration
 	// isChangeExpected says that the DAG has decided an amendment.
 	isChangeExpected bool
 }
@@ -214,7 +211,6 @@ func (m *Machine) OpenRound(now time.Duration) {
 func (m *Machine) CloseRound(now time.Duration) {
 	m.advance(now)
 	m.round.readBack.Cancel()
-	m.round.delegation.Cancel()
 	m.closeHeaders()
 	m.round = openRound{}
 	m.neighborhood.isProgressChanged = true

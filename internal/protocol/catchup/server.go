@@ -40,8 +40,6 @@ type Input struct {
 	Cost int
 	// HasChanges says that the Store was given proposals.
 	HasChanges bool
-	// Delegation is that of a call, or nil.
-	Delegation *Delegation
 
 	progress *nodepb.Progress
 	// isForeign says that progress names another decision than the Store has for that round.
@@ -55,7 +53,6 @@ type Input struct {
 	answer     []byte
 	reply      *nodepb.Reply
 	hadHeaders bool
-	holdsKey   bool
 	hasRecipe  bool
 	// isPromptSample says that the Machine has taken the reply for a sample of the deadline, within SlowCallAge.
 	isPromptSample bool
@@ -100,7 +97,7 @@ func (s Server) ReadRequest(peer genesis.Participant, data []byte) (*Input, erro
 		maxRounds := int(min(kind.Certificates.GetMaxRounds(), maxBatchRounds))
 		reply.Certificates = s.listCertificates(input, kind.Certificates.GetProgress(), maxRounds)
 	case *nodepb.Request_Headers:
-		return input, s.readSubmission(input, kind.Headers)
+		return input, s.readHeaders(input, kind.Headers.GetHeaders())
 	case *nodepb.Request_Evidence:
 		reply.Evidence = s.listEvidence(input, kind.Evidence)
 	case *nodepb.Request_Addresses:
@@ -127,7 +124,7 @@ func (s Server) ReadReply(peer genesis.Participant, data []byte) (*Input, error)
 	if err := nodepb.Decode(data, reply); err != nil {
 		return nil, err
 	}
-	input := &Input{Peer: peer, hadHeaders: reply.HadHeaders, holdsKey: reply.HoldsKey, hasRecipe: len(reply.Recipe) > 0}
+	input := &Input{Peer: peer, hadHeaders: reply.HadHeaders, hasRecipe: len(reply.Recipe) > 0}
 	err := errors.Join(s.readCertificates(input, reply.Certificates), s.readAddressRecords(input, reply.AddressRecords))
 	if input.hasRecipe {
 		err = errors.Join(err, s.Store.AddRecipe(reply.Recipe))

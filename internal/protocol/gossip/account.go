@@ -94,7 +94,7 @@ func (r *Round) refundInput(creator genesis.Creator, byteCount int) {
 func (r *Round) refundConflict(received receivedNote) {
 	a, notes := r.accounts[received.source], r.streams[received.signed.Stream].notes
 	if index := received.signed.Sequence - 1; index < uint32(len(notes)) {
-		byteCount := min(max(len(received.signed.Body)-len(notes[index].Body), 0), r.config.FaultBound()*maxCreatorNoteBytes-a.conflictBytes)
+		byteCount := min(max(len(received.signed.Body)-len(notes[index].Body), 0), r.config.FaultBound()*(maxCreatorNoteBytes+r.getStreamLimit(NotePads))-a.conflictBytes)
 		a.conflictBytes += byteCount
 		r.refundInput(received.source, byteCount)
 	}

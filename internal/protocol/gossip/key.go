@@ -39,6 +39,8 @@ type keyTable struct {
 	// unmatchedKeys holds, by participant, reveals that match no payload hash yet. A key may precede its header.
 	unmatchedKeys [][]unmatchedKey
 	table         certificate.Table
+	// floodsKeys says that the node has released pads. A reconstructed key starts at a node that is not the root of its tree.
+	floodsKeys bool
 }
 
 type unmatchedKey struct {

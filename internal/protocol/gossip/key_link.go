@@ -88,7 +88,7 @@ func (r *Round) writeKeys(out *outbox) {
 		key := &r.keys[p.offeredKeyCount]
 		switch creator, isFull := r.config.CreatorIndex(key.Participant); {
 		case p.knownKeys.Has(p.offeredKeyCount):
-		case !isFull || p.subscriptions.Has(creator):
+		case !isFull || r.floodsKeys || p.subscriptions.Has(creator):
 			writeKey(out, key)
 		default:
 			entry := uint32(key.Participant)<<16 | uint32(computeChecksum(&key.PayloadHash, p.ownSalt))

@@ -15,7 +15,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"a model statement's signature is not checked", "note.go", "slices.Contains(results[:checkCount], false)", "!results[0]"},
 		{"an old model note is not reported", "note.go", "r.output.Notes, r.unsignedNotes = append(r.output.Notes, note), ", "r.unsignedNotes = "},
 		{"an old model note is signed at each restart", "note.go", "old.Signature == note.Signature &&", "false &&"},
-		{"a stream has no byte limit", "note.go", "s.noteBytes+len(signed.Body) > MaxStreamBytes", "false"},
+		{"a stream has no byte limit", "note.go", "return MaxStreamBytes", "return 1 << 30"},
 		{"a full stream stays open", "round.go", "return r.streams[stream].isFull || ", "return "},
 		{"an own header waits for a tick", "round.go", "else if hasOwnHeader {", "else if hasOwnHeader && false {"},
 		{"a header is not pushed", "round.go", "event); isPushed {", "event); isPushed && false {"},

@@ -39,13 +39,15 @@ const (
 	ChannelSigner
 	// ChannelResult carries announcements of the parts of an aggregate.
 	ChannelResult
+	// ChannelShares carries a lab's calls that deposit its key shares, and that ask what is stored of its update.
+	ChannelShares
 
 	// ChannelCount is the number of channels.
 	ChannelCount
 )
 
 func (c Channel) String() string {
-	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain", "signer", "result"}
+	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain", "signer", "result", "shares"}
 	if c >= ChannelCount {
 		return fmt.Sprintf("channel(%d)", uint8(c))
 	}

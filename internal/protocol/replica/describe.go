@@ -33,7 +33,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	}
 	if round != nil && round.transfer != nil {
 		status.UploadProblem = round.transfer.DescribeUploadProblem()
-		snapshot.HasDelegatedKey = r.catchUp.HasDelegatedKey() && round.transfer.IsUploadSettled(r.now) && !r.HoldsDelegatedKeys()
+		snapshot.IsUpdateStored = r.isUpdateStored()
 	}
 	if round != nil && round.state == stateOpen {
 		status.TimeToDeadline = round.Period()

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
@@ -24,6 +25,7 @@ type Factory interface {
 	NewSigner(now time.Duration, options signer.Options) signer.Machine
 	NewDispersal(random *rand.Rand) dispersal.Protocol
 	NewAggregation(options aggregation.Options) Aggregation
+	NewKeyShares(options keyshare.Options) keyshare.Protocol
 	// NewGossip is called in each round of a full node.
 	NewGossip(consensusOptions consensus.Options, options gossip.Options) gossip.Protocol
 }
@@ -43,8 +45,6 @@ type CatchUp interface {
 	ExpectChange(now time.Duration)
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
-	DelegateKey(now time.Duration, delegation catchup.Delegation, delegates []genesis.Participant)
-	HasDelegatedKey() bool
 	Confirm(now time.Duration)
 
 	AddPeer(now time.Duration, peer genesis.Participant, purpose machine.Purpose)
@@ -116,6 +116,11 @@ func (DefaultFactory) NewDispersal(random *rand.Rand) dispersal.Protocol {
 // NewAggregation implements Factory.
 func (DefaultFactory) NewAggregation(options aggregation.Options) Aggregation {
 	return aggregation.New(options)
+}
+
+// NewKeyShares implements Factory.
+func (DefaultFactory) NewKeyShares(options keyshare.Options) keyshare.Protocol {
+	return keyshare.New(options)
 }
 
 // NewGossip implements Factory.

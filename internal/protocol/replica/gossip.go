@@ -92,6 +92,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 		}
 	}
 	r.recordOffences(&ready.Output)
+	r.feedKeyShares(ready)
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
 		r.updateTransfer(func(transfer transfer) {

@@ -33,7 +33,7 @@ func GetBaseCost(channel machine.Channel, byteCount int) int {
 	switch channel {
 	case machine.ChannelNode, machine.ChannelSync:
 		return max(byteCount, catchup.SignatureCost)
-	case machine.ChannelSigner:
+	case machine.ChannelSigner, machine.ChannelShares:
 		return max(byteCount, ExpensiveInputCost)
 	}
 	return max(byteCount, minMessageCost)
@@ -44,7 +44,7 @@ var (
 	MessageChannels = []machine.Channel{
 		machine.ChannelGossip, machine.ChannelNode, machine.ChannelSigner, machine.ChannelPayloadControl, machine.ChannelResult,
 	}
-	CallChannels = []machine.Channel{machine.ChannelSync, machine.ChannelSigner}
+	CallChannels = []machine.Channel{machine.ChannelSync, machine.ChannelSigner, machine.ChannelShares}
 )
 
 // Reader does the work on a peer's input that needs no state but the Store: it verifies and stores certificates, and
@@ -125,11 +125,10 @@ func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
 	if input.Channel == machine.ChannelSigner {
 		return r.signer.ServeCall(now, input.Peer, input.data)
 	}
-	reply := r.catchUp.ServeCall(now, input.verified)
-	if delegation := input.verified.Delegation; delegation != nil {
-		reply.HoldsKey = r.storeDelegatedKey(*delegation)
+	if input.Channel == machine.ChannelShares {
+		return r.serveShareCall(input.Peer, input.data)
 	}
-	return nodepb.Encode(reply), nil
+	return nodepb.Encode(r.catchUp.ServeCall(now, input.verified)), nil
 }
 
 // HandleReply takes the outcome of one of Ready.Calls: reply, or the error of the call or of Reader.ReadReply.
@@ -138,9 +137,12 @@ func (r *Replica) HandleReply(now time.Duration, call machine.Call, reply Input,
 		r.recordInput(now)
 	}
 	r.followChain()
-	if call.Channel == machine.ChannelSigner {
-		r.signer.HandleCallResult(now, machine.CallResult{ID: call.ID, Peer: call.Peer, Response: reply.data, Err: err})
-	} else {
+	switch result := (machine.CallResult{ID: call.ID, Peer: call.Peer, Response: reply.data, Err: err}); call.Channel {
+	case machine.ChannelSigner:
+		r.signer.HandleCallResult(now, result)
+	case machine.ChannelShares:
+		r.keyShares.HandleCallResult(now, result)
+	default:
 		r.catchUp.HandleReply(now, call.ID, call.Peer, reply.verified)
 	}
 }

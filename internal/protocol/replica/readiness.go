@@ -22,6 +22,7 @@ func (r *Replica) GetNextTick() time.Duration {
 	schedule(r.catchUp)
 	schedule(r.dispersal)
 	schedule(r.aggregation)
+	schedule(r.keyShares)
 	if r.unsavedSigner == nil {
 		schedule(r.signer)
 	}

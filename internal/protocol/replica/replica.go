@@ -1,6 +1,6 @@
 // Package replica is the whole protocol of one node, full or light, as one deterministic state machine. It moves the
 // node through its rounds and rosters, and passes values between catch-up, the signer, gossip with consensus,
-// dispersal, aggregation and the relay. Package node and the simulator drive it.
+// dispersal, the key shares, aggregation and the relay. Package node and the simulator drive it.
 //
 // The driver gives it inputs, then calls Ready, executes the result, and calls Ready again at GetNextTick, which may be
 // at once. The replica writes through its Storage before it returns anything that depends on the write, so the driver
@@ -18,6 +18,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/relay"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
@@ -44,8 +45,6 @@ type Options struct {
 	ConfirmStart func() bool
 	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
 	Bootstrap *genesis.Config
-	// RevealDelegates are the full nodes of DelegateKey.
-	RevealDelegates []genesis.Participant
 	// UnavailableReason is the encoded refusal of a payload that was not delivered.
 	UnavailableReason []byte
 	// Tuning is optional.
@@ -89,6 +88,7 @@ type Replica struct {
 	signer      signer.Machine
 	dispersal   dispersal.Protocol
 	aggregation Aggregation
+	keyShares   keyshare.Protocol
 	relay       *relay.Machine
 
 	now             time.Duration
@@ -112,7 +112,7 @@ type Replica struct {
 	lastDeadline machine.Deadline
 	// publishedRound is the last closed round with an own header. A disk failure closes a round before its end.
 	publishedRound uint64
-	// isLeaving says that DelegateKey was called.
+	// isLeaving says that CollectReceipts was called.
 	isLeaving bool
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
@@ -155,6 +155,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 		MaySignModel:           func(session certificate.Session) bool { return r.signer.MaySignModel(session) },
 	})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
+	r.keyShares = factory.NewKeyShares(keyshare.Options{Key: options.Key, Random: options.Random, Tuning: r.timing})
 	r.relay = relay.New(r.storage, r.head.Config.NetworkID, r.timing)
 	r.updateRoster()
 	if err := r.restoreSigner(signerState); err != nil {
@@ -187,7 +188,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
-	r.advanceDelegation()
+	r.advanceKeyShares()
 	if r.round != nil && r.round.consensus != nil {
 		r.round.consensus.ExpectTick(now, r.nextMaintenance)
 	}

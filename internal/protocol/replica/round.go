@@ -73,8 +73,8 @@ type round struct {
 	// suspended is the last argument of transfer.SetFlooders.
 	suspended []genesis.Participant
 	// closingProof holds the NoteClosed of the first f+1 creators.
-	closingProof  gossip.ClosingProof
-	delegatedKeys []delegatedKey
+	closingProof gossip.ClosingProof
+	shareLists   shareLists
 	// onlineCount full nodes have announced that they sign round 1.
 	onlineCount int
 	// lastHeaderAt is when the last header before the deadline arrived.
@@ -129,8 +129,9 @@ func (r *Replica) openRound() {
 		Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader,
 		CountSyncedRecords: countedWAL.getSyncedCount, HasSignedModel: func() bool { return round.hasSignedModel },
 	}
+	gossipRecords := r.openKeyShares(contents.Records)
 	if r.roster.IsFull {
-		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(round.restoreDelegatedKeys(contents.Records))) {
+		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(gossipRecords)) {
 			r.dropRounds()
 			return
 		}
@@ -225,6 +226,7 @@ func (r *Replica) closeRound(finalizedTable certificate.Table) {
 		r.publishedRound = round.Round
 	}
 	r.signer.CloseRound()
+	r.keyShares.CloseRound()
 	r.catchUp.CloseRound(r.now)
 	r.aggregation.CloseRound(r.now)
 	if round.transfer != nil {

@@ -122,6 +122,9 @@ func (r *Replica) releaseHeader(header certificate.Header) {
 	if round.consensus != nil {
 		r.logIgnoredInput("own header", round.consensus.AddHeader(r.now, header))
 	}
+	if round.ownReveal != nil && round.Config.AcceptsUpdates() {
+		r.keyShares.Deposit(r.now, *round.ownReveal)
+	}
 	if round.consensus == nil || round.permission < signer.PermitEvents {
 		r.catchUp.DeliverHeader(r.now, header, r.getTimeToDeadline())
 	}

@@ -78,8 +78,8 @@ type Snapshot struct {
 	HasModel bool
 	// IsAboutToSign is true while only catch-up or the signer's registration keeps the node from signing.
 	IsAboutToSign bool
-	// HasDelegatedKey says that the own update no longer needs the node: it is uploaded, and a delegate has its key.
-	HasDelegatedKey bool
+	// IsUpdateStored says that the own update no longer needs the node. It is set only after CollectReceipts.
+	IsUpdateStored bool
 	// ConfirmationTime is the time of the last call of Confirm that has succeeded.
 	ConfirmationTime machine.Deadline
 	BlobAdmission    BlobAdmission

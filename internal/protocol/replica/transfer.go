@@ -32,7 +32,9 @@ type transfer interface {
 	AddProgressNote(now time.Duration, creator genesis.Participant, body []byte)
 	SetFlooders(now time.Duration, flooders []genesis.Participant)
 	HasSlowUplink() bool
-	IsUploadSettled(now time.Duration) bool
+	IsUploaded() bool
+	GetStoredStripes(id update.ID) availability.StripeSet
+	ExpectKey(lab genesis.Participant)
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
 	Resume(now time.Duration, key dispersal.Key)

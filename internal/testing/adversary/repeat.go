@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -96,6 +97,7 @@ func (r *repeater) addCalls(peer genesis.Participant, round uint64) {
 		machine.ChannelSigner:  nodepb.Encode(&nodepb.SignerRequest{Kind: keyCheck}),
 		machine.ChannelBlob:    blob.EncodeRequest(initialModel, 0),
 		machine.ChannelExplain: signing.Message{1}.Uint64(round).Uint32(0),
+		machine.ChannelShares:  keyshare.Request{Round: round}.Encode(),
 	} {
 		if request != nil {
 			r.callCount++

@@ -221,7 +221,7 @@ func (m *modelState) applyRound(c config, round int, updates []updateID, activeC
 	}
 	for stripe, pieces := range piecesByStripe {
 		blocks, gain := aggregator{pieces, activeCount}.aggregateStripe((*blockCount - stripe + stripeCount - 1) / stripeCount)
-		result := appendBlocks(encodeFields(binary.LittleEndian, uint32(5), uint32(len(pieces)), uint32(gain), uint32(0)), blocks)
+		result := appendBlocks(encodeFields(binary.LittleEndian, uint32(6), uint32(len(pieces)), uint32(gain), uint32(0)), blocks)
 		for lab := stripe; lab < len(c.Members); lab += stripeCount {
 			var contribution [11]byte
 			if gain != 0 {

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Labs 3 and 4 get SIGTERM after their 202, and are not started again. The round closes once the others have published.
+// Labs 3 and 4 get SIGTERM after their 202, exit before the round closes, and are not started again.
 func TestFirstSignalDeliversTheUpdateAndSecondStopsAtOnce(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
@@ -25,19 +25,32 @@ func TestFirstSignalDeliversTheUpdateAndSecondStopsAtOnce(t *testing.T) {
 			})
 		}
 	}
-	publishUpdates(3, 4, 5)
-	for _, p := range n.processes[3:6] {
-		p.isStopping.Store(true)
-		mustSucceed(t, p.Signal(syscall.SIGTERM))
+	sendSignal := func(signal syscall.Signal, processes ...*process) {
+		for _, p := range processes {
+			p.isStopping.Store(signal == syscall.SIGTERM)
+			mustSucceed(t, p.Signal(signal))
+		}
 	}
-	time.Sleep(time.Second)
+	publishUpdates(3, 4)
+	w.waitUntil("lab 5 to sign", func() bool { return w.getStatus(5).Phase == "open" })
+	sendSignal(syscall.SIGTERM, n.processes[3:5]...)
+	<-n.processes[3].exited
+	<-n.processes[4].exited
+	// No full node can store the update of lab 5.
+	sendSignal(syscall.SIGSTOP, n.processes[:3]...)
+	publishUpdates(5)
+	sendSignal(syscall.SIGTERM, n.processes[5])
+	select {
+	case <-n.processes[5].exited:
+		t.Error("the node exited after the first signal, before its update was stored")
+	case <-time.After(time.Second):
+	}
 	start := time.Now()
 	if n.processes[5].stopProcess(syscall.SIGINT); time.Since(start) > 20*time.Second {
 		t.Errorf("the node exited %v after the second signal", time.Since(start))
 	}
+	sendSignal(syscall.SIGCONT, n.processes[:3]...)
 	publishUpdates(0, 1, 2)
-	<-n.processes[3].exited
-	<-n.processes[4].exited
 	w.waitUntil("the model of round 1", func() bool { return w.getStatus(0).FinalizedRound >= 1 })
 	w.waitForDocument("round 1 with the updates of labs 3 and 4", 0, 1, func(document roundDocument) bool {
 		return document.Decisions[3].Reason == "" && document.Decisions[4].Reason == "" && document.Decisions[5].Reason != ""

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
@@ -37,8 +38,8 @@ type node struct {
 	// isByzantine exempts the node from the invariants. A Plan's faults set isStopped and isWiped.
 	isByzantine, isStopped, isWiped bool
 	// hasRival says that another process may have the key, so that the node may exit.
-	hasRival        bool
-	revealDelegates []genesis.Participant
+	hasRival bool
+	drains   bool
 	// finalizedRound is that of the newest model that the process has held.
 	finalizedRound uint64
 	// keepsWAL is false for a node that never restarts, which saves the memory of its records.
@@ -89,7 +90,7 @@ func (n *node) start() {
 		Key: n.key, Storage: n.storage, History: modelHistory{n.storage}, Model: n.models.current,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Factory: n.factory, Cache: &n.cache, Logger: n.newLogger().With("node", n.id),
 		Tuning: n.tunings[n.id], PartialCheckpointRound: n.models.getPartialCheckpointRound(),
-		RevealDelegates: n.revealDelegates, LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
+		LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})
 	if err != nil {
 		n.fail("node %d cannot start: %v", n.id, err)
@@ -119,13 +120,13 @@ func (n *node) stop() {
 	n.kill()
 }
 
-// drain stops the process once a delegate has its seal key, or at once if it has no delegate or no update.
+// drain stops the process once its update is stored, or at once if it has none or does not drain.
 func (n *node) drain() {
-	if n.process == nil || n.revealDelegates == nil || !n.getStatus().Published || n.replica.TakeSnapshot().HasDelegatedKey {
+	if n.process == nil || !n.drains || !n.getStatus().Published || n.replica.TakeSnapshot().IsUpdateStored {
 		n.stop()
 		return
 	}
-	n.host.After(0, func() { n.replica.DelegateKey(n.Now()) })
+	n.host.After(0, func() { n.replica.CollectReceipts(n.Now()) })
 	running := n.process
 	n.world.Schedule(publishRetryInterval, func() {
 		if n.process == running {
@@ -197,7 +198,10 @@ func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply 
 	}
 	n.host.ThrottleCall(peer, replica.GetBaseCost(request.Channel, len(request.Data)),
 		func() {
-			if response, err := n.serveRequest(peer, request); err != nil || request.Channel != machine.ChannelSigner {
+			response, err := n.serveRequest(peer, request)
+			if err == nil && request.Channel == machine.ChannelShares && keyshare.IsReceiptRequest(request.Data) && n.chunks != nil {
+				n.chunks.syncPieces(func() { reply(response, nil) })
+			} else if err != nil || request.Channel != machine.ChannelSigner {
 				reply(response, err)
 			} else {
 				syncRegistrations := n.replica.PrepareRegistrationSync()

@@ -40,10 +40,7 @@ func TestSlowHostRevealsItsKeyWithinTheStragglerTimeout(t *testing.T) {
 	t.Run("10s", func(t *testing.T) {
 		requireNoViolation(t, strings.Replace(text, "genesis = {", `genesis = {straggler_timeout = "10s", `, 1))
 	})
-	t.Run("default", func(t *testing.T) {
-		knownbug.SkipUnlessRequested(t)
-		knownbug.ExpectFailure(t, `lost were those of labs 1, the first as rejected`, func(t *testing.T) { requireNoViolation(t, text) })
-	})
+	t.Run("default", func(t *testing.T) { requireNoViolation(t, text) })
 }
 
 // A header that is signed after the deadline leaves its host an fsync of 300 ms later, and promise 4 forbids to count it.

@@ -65,8 +65,8 @@ class _JSONReader:
                 if not isinstance(error, json.JSONDecodeError) or not self._extend_buffer():
                     raise InvalidDocumentError(f"malformed JSON: {error}") from error
             else:
-                # A number may continue beyond the buffer.
-                if end < len(self._buffer) or not self._extend_buffer():
+                # A number may continue beyond the buffer, also after a final "." or "e-".
+                if end + len("e-") < len(self._buffer) or not self._extend_buffer():
                     self._index = end
                     return value
 

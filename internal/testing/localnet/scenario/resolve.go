@@ -43,16 +43,16 @@ func (s *Scenario) HasExternalTrainer(node int) bool {
 
 // NodeSettings is the result of all link and host entries for one node.
 type NodeSettings struct {
-	UploadMbit      float64
-	DownloadMbit    float64
-	RoundTrip       time.Duration
-	LossPercent     float64
-	Inbound         bool
-	BBR             bool
-	FsyncDelay      time.Duration
-	ClockOffset     time.Duration
-	Neighbors       []int
-	RevealDelegates []genesis.Participant
+	UploadMbit   float64
+	DownloadMbit float64
+	RoundTrip    time.Duration
+	LossPercent  float64
+	Inbound      bool
+	BBR          bool
+	FsyncDelay   time.Duration
+	ClockOffset  time.Duration
+	Neighbors    []int
+	Drains       bool
 	// UplinkOwner is the node whose uplink this one uses.
 	UplinkOwner int
 
@@ -83,12 +83,7 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 			settings.Weight, settings.CapacityMbit = cmp.Or(host.Weight, settings.Weight), cmp.Or(host.CapacityMbit, settings.CapacityMbit)
 			overrideValue(&settings.CPUSpeed, host.CPUSpeed)
 			overrideValue(&settings.FalseRefusalRate, host.FalseRefusalRate)
-			if host.RevealDelegates != nil {
-				settings.RevealDelegates = nil
-				for _, delegate := range host.RevealDelegates.ListBelow(s.Labs) {
-					settings.RevealDelegates = append(settings.RevealDelegates, genesis.Participant(delegate))
-				}
-			}
+			overrideValue(&settings.Drains, host.Drains)
 			if host.Neighbors != nil {
 				settings.Neighbors = host.Neighbors.ListBelow(s.Labs)
 			}

@@ -109,8 +109,8 @@ type Host struct {
 	ClockOffset *Duration `toml:"clock_offset"`
 	// Neighbors is a light node's first choice of full nodes.
 	Neighbors *Set `toml:"neighbors"`
-	// RevealDelegates are the full nodes to which a node that is stopped hands its seal key.
-	RevealDelegates *Set `toml:"reveal_delegates"`
+	// Drains says that a node that is stopped first waits until its update is stored.
+	Drains *bool `toml:"drains"`
 	// CPUSpeed divides the time of all computation. Only the simulator applies it.
 	CPUSpeed *float64 `toml:"cpu_speed"`
 	// FalseRefusalRate is the probability that the node's audit refuses an update that it should approve.

@@ -79,7 +79,7 @@ func (s *Scenario) resolveSelections() error {
 		nodeSets = append(nodeSets, &s.Links[index].Nodes)
 	}
 	for index, entry := range s.Hosts {
-		nodeSets = append(nodeSets, &s.Hosts[index].Nodes, entry.Neighbors, entry.RevealDelegates)
+		nodeSets = append(nodeSets, &s.Hosts[index].Nodes, entry.Neighbors)
 	}
 	for index, entry := range s.Adversaries {
 		nodeSets, roundSets = append(nodeSets, &s.Adversaries[index].Nodes, entry.Victims), append(roundSets, entry.Rounds)

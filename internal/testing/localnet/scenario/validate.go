@@ -52,7 +52,6 @@ func (s *Scenario) Validate() error {
 	}
 	for index, entry := range s.Hosts {
 		addProblems("host", index, entry.Nodes.checkBelow("nodes", s.Labs), entry.Neighbors.checkBelow("neighbors", s.FullNodes),
-			entry.RevealDelegates.checkBelow("reveal_delegates", s.FullNodes),
 			checkRange("false_refusal_rate", entry.FalseRefusalRate, 0, 1), checkRange("cpu_speed", entry.CPUSpeed, 0.001, 1000),
 			checkRange("fsync_delay", entry.FsyncDelay, 0, maxDuration), entry.Resources.Validate())
 	}

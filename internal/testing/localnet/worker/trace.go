@@ -66,7 +66,7 @@ func measureParts(frame transport.Frame) map[string]int {
 		if aggregation.CheckAnnouncement(frame.Data) == nil {
 			return map[string]int{"announcement": len(frame.Data)}
 		}
-	case transport.ChannelExplain:
+	case transport.ChannelExplain, machine.ChannelShares:
 		return map[string]int{"call": len(frame.Data)}
 	case transport.ChannelSync:
 		candidates = []proto.Message{new(nodepb.Request), new(nodepb.Reply)}

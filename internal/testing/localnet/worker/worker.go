@@ -89,7 +89,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	nodeOptions := node.Options{
 		Genesis: w.genesis, Key: w.key, FS: &w.syncTimer, Logger: w.logger,
-		Observer: w.observeEvent, RevealDelegates: w.scenario.GetNodeSettings(w.Node).RevealDelegates,
+		Observer: w.observeEvent,
 	}
 	apiListener, err := w.bindPorts(&nodeOptions)
 	if err != nil {
@@ -137,7 +137,7 @@ func Run(ctx context.Context, options Options) error {
 		case <-ctx.Done():
 		case <-running.Done():
 		}
-		if cancel(); nodeOptions.RevealDelegates != nil {
+		if cancel(); w.scenario.GetNodeSettings(w.Node).Drains {
 			drainContext, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
 			defer cancelDrain()
 			_ = running.Drain(drainContext) // The table shows whether the update was delivered.
