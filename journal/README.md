@@ -10,6 +10,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [voting-rule](voting-rule.md) | The voting rule |
 | [closing](closing.md) | Closing a round |
 | [sealed-updates](sealed-updates.md) | Sealed updates |
+| [key-shares](key-shares.md) | Key shares: a stored update counts without its lab |
 | [stripes](stripes.md) | Stripes |
 | [scale-out](scale-out.md) | Scaling out to 600 full nodes |
 | [waiting-for-updates](waiting-for-updates.md) | Waiting for an update while it is arriving |

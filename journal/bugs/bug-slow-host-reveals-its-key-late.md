@@ -1,6 +1,6 @@
 # A full node on a slow host reveals its key too late
 
-Status: open for a host whose CPU is saturated too
+Status: fixed
 
 **Symptom.** One full node has fsyncs of 1 s, which is the floor for disks, and publishes as advised. Its update is `rejected`: in one of three rounds on 7 real nodes with a period of 30 s, and in the simulator
 once it also has `cpu_speed = 0.002`. There it then gets a backoff.
@@ -12,8 +12,6 @@ their `straggler_timeout` of 3 s ended. The real loss was not traced. The other 
 so a crash can leave an older timer, which only raises an upper bound. Among 7 real nodes, the slow one lost 1 of 8 updates before and none after (one run each). `TestBlockedWriteOfTheTimerCostsNoUpdate` failed before.
 With `cpu_speed = 0.002` the node still sees the closing 1.4 s late, and needs another 1.5 s for its backlog before the key leaves.
 
-**Workaround.** With `straggler_timeout = "10s"` the real network lost no update in five rounds, and the simulated one none in twelve.
+**Fix for slow CPUs.** That key now comes from its [shares](../key-shares.md).
 
-**Not built.** Such a node could give its key to delegates before the deadline, as at a [clean stop](../reveal-delegates.md), or reveal it outside the event loop.
-
-**Test.** `TestSlowHostRevealsItsKeyWithinTheStragglerTimeout` passes with 10 s, and is expected to fail with the default.
+**Test.** `TestSlowHostRevealsItsKeyWithinTheStragglerTimeout`.

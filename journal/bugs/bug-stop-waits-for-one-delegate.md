@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It waits for all delegates, or for 3 s and one of them.
 
 **Test.** `TestStoppedNodeHandsItsKeyToEveryReachableDelegate`.
+
+[Key shares](../key-shares.md) have since replaced the delegates, and this test.

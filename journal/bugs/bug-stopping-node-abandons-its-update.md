@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The 10 s count from the start of each outage, and one timeout now covers both isolation and a missing quorum in round 1. A stopping node refuses keys, and stays for the round if it holds any.
 
-**Tests.** `TestDrainOutlastsShortOutages` and `TestStoppingDelegateLosesNoKey`.
+**Tests.** `TestDrainOutlastsShortOutages` and `TestTwoFullNodesThatStopTogetherKeepBothUpdates`. [Key shares](../key-shares.md) have since replaced the delegates.

@@ -150,7 +150,9 @@ def test_fault_loads_each_fragment_that_it_affects(
         for name, rows in select_rows(client, 2, expected).items():
             rows.copy_(select_rows(client, 2, history[-1])[name] - select_rows(client, 2, history[-2])[name] + rows)
         for name, rows in select_rows(client, 3, expected).items():  # The steps that have missed round 3 are carried.
-            rows.copy_(select_rows(client, 3, history[-1])[name] - select_rows(client, 3, client.get_weights(1))[name] + rows)
+            rows.copy_(
+                select_rows(client, 3, history[-1])[name] - select_rows(client, 3, client.get_weights(1))[name] + rows
+            )
         for name, rows in select_rows(client, own_fragment, expected).items():
             rows.copy_(select_rows(client, own_fragment, history[-1])[name])
     torch.testing.assert_close(job.model.state_dict(), expected, rtol=0, atol=0)

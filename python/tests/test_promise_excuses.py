@@ -84,9 +84,7 @@ def test_only_an_own_outage_at_the_closing_excuses_a_queued_update(events: list[
     ("exit_code", "down_nodes", "expected"),
     [(0, (), None), (0, (1,), None), (0, (1, 2), None), (1, (), AFTER_202)],
 )
-def test_clean_stop_is_no_excuse(
-    exit_code: int, down_nodes: tuple[int, ...], expected: str | None
-) -> None:
+def test_clean_stop_is_no_excuse(exit_code: int, down_nodes: tuple[int, ...], expected: str | None) -> None:
     record = build_record(
         *build_publish(25),
         {"kind": "exit", "end": 27, "node": LAB, "exit_code": exit_code},
