@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The state was compared once with the module's random initialization, and then counted as examined.
 
-**Fix.** An optimizer counts as examined only after it has stepped. If that reveals master weights that are older than the step, the certified weights are loaded again, now into them too. `load_state_dict` starts the examination again.
+**Fix.** Before the first step, a state that resembles the certified weights gets their values. An optimizer counts as examined only after it has stepped. If that reveals older master weights, the certified weights are loaded again, now into them too. `load_state_dict` starts the examination again.
 
 **Test.** `test_master_weights_of_checkpoint_are_replaced`.
 
-**Cost.** That one step is dropped.
+**Cost.** For a checkpoint that is further from the model than half its norm, that one step is dropped.

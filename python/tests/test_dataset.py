@@ -325,3 +325,7 @@ def test_pass_continues_after_pause() -> None:
     paused = roster._replace(pauses=(range(3, 5), range(5, 8), range(9, 20), range(40, 50)))
     shares = [list_share(number, paused, 100, 10) for number in (1, 2, 8, 20, 21)]
     assert shares == [list_share(number, roster, 100, 10) for number in range(1, 6)]
+    (dataset := RoundDataset(range(100), 10)).set_round(3, paused)
+    first_item = next(iterator := iter(dataset))
+    dataset.set_round(8, paused)
+    assert [first_item, *itertools.islice(iterator, 4)] == shares[2]

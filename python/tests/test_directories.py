@@ -216,6 +216,31 @@ def test_checkpoint_that_from_pretrained_takes_is_bound(
         jinhollow.load_model(loaded, edit_weights(tmp_path, lambda tensors: tensors | {"unknown": torch.ones(2)}))
 
 
+def test_experts_that_from_pretrained_transposes_are_loaded(tmp_path: Path) -> None:
+    sizes = {"vocab_size": 64, "hidden_size": 32, "moe_intermediate_size": 24, "num_hidden_layers": 1, "head_dim": 16}
+    sizes |= {"num_attention_heads": 2, "num_key_value_heads": 2, "num_experts": 4, "num_experts_per_tok": 2}
+    vision = {"depth": 1, "hidden_size": 16, "intermediate_size": 16, "num_heads": 2, "deepstack_visual_indexes": []}
+    config = transformers.Qwen3VLMoeConfig(text_config=sizes, vision_config=vision | {"out_hidden_size": 32})
+    (saved := transformers.Qwen3VLMoeForConditionalGeneration(config)).save_pretrained(tmp_path)
+    experts = {
+        name: tensor.detach().mT.contiguous() for name, tensor in saved.named_parameters() if ".experts." in name
+    }
+    path = edit_weights(tmp_path, lambda tensors: tensors | experts)
+    loaded = type(saved).from_pretrained(tmp_path)
+    for parameter in loaded.parameters():
+        parameter.data.zero_()
+    jinhollow.load_model(loaded, path)
+    assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
+
+
+def test_integer_table_is_local_under_its_saved_name(start_network: StartNetwork, tmp_path: Path) -> None:
+    sizes = {"moe_intermediate_size": 24, "head_dim": 16, "n_routed_experts": 4, "num_experts_per_tok": 2}
+    create_language_model("deepseek_v4", **sizes, q_lora_rank=16, qk_rope_head_dim=16).save_pretrained(
+        tmp_path / "model"
+    )
+    open_lab(start_network(tmp_path / "model")[0], load_pretrained(tmp_path / "model"))
+
+
 def test_position_tables_that_are_not_saved_are_frozen(start_network: StartNetwork, tmp_path: Path) -> None:
     sizes = {f"{part}_{key}": 1 for part in ("encoder", "decoder") for key in ("layers", "attention_heads", "ffn_dim")}
     config = transformers.MarianConfig(vocab_size=99, d_model=16, pad_token_id=0, decoder_start_token_id=0, **sizes)

@@ -310,6 +310,9 @@ def test_other_configuration_or_tokenizer_is_refused(start_network: StartNetwork
     open_lab(node, load_model(directory, dtype=torch.bfloat16, use_cache=False, attn_implementation="eager"))
     with pytest.raises(jinhollow.ModelMismatchError, match=r"config.hidden_act is 'relu', expected 'silu'"):
         open_lab(node, load_model(directory, hidden_act="relu"))
+    (bidirectional := load_model(directory)).config.is_causal = False
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"config.is_causal is False, expected True"):
+        open_lab(node, bidirectional)
     shutil.copytree(directory, other)
     (other / "tokenizer.json").write_text(json.dumps({"version": "other"}))
     with pytest.raises(jinhollow.ModelMismatchError, match=r"other/tokenizer.json has SHA-256"):

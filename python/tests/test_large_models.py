@@ -1,10 +1,13 @@
 """The copies of the weights take little host memory, and no download leaves a part of a model in them."""
 
+import copy
+import cProfile
 import errno
 import io
 import math
 import multiprocessing
 import os
+import pstats
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,7 +19,16 @@ import pytest
 import torch
 from localnet import Node
 from ranks import start_ranks
-from support import STEP_COUNT, StartNetwork, Trainer, create_model, flatten_weights, get_weights, start_thread
+from support import (
+    STEP_COUNT,
+    StartNetwork,
+    Trainer,
+    create_model,
+    flatten_weights,
+    get_weights,
+    run_labs,
+    start_thread,
+)
 from synthetic_node import SyntheticClient, read_memory_bytes, reset_peak_memory, run_overlapped_round
 from torch import distributed, nn
 from torch.distributed import fsdp
@@ -162,3 +174,24 @@ def test_forked_rank_has_its_own_scratch_memory() -> None:
     process.start()
     process.join()
     assert process.exitcode == 0 and not values.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-many-tensors-block-loop.md")
+def test_round_makes_few_calls_per_tensor(start_network: StartNetwork) -> None:
+    """At about 0.4 microseconds per call, 18,432 tensors would then block the loop for 0.6 s."""
+    tensor_count = 2000
+    model = nn.Sequential(*(nn.Linear(4, 4, bias=False) for _ in range(tensor_count)))
+    nodes = start_network(model)
+
+    def count_calls(client: jinhollow.Client, index: int) -> int:
+        optimizer = torch.optim.SGD((own := copy.deepcopy(model)).parameters())
+        for parameter in own.parameters():
+            parameter.grad = torch.randn_like(parameter)
+        with jinhollow.Lab(own, optimizer, steps_per_round=2, client=client):
+            optimizer.step()
+            if index:
+                return optimizer.step()
+            (profile := cProfile.Profile()).runcall(optimizer.step)
+        return pstats.Stats(profile).total_calls
+
+    assert run_labs(nodes, count_calls)[0] < 80 * tensor_count

@@ -80,8 +80,9 @@ def test_master_weights_of_checkpoint_are_replaced(
     client: jinhollow.Client, scale: float, is_loaded_late: bool
 ) -> None:
     earlier, job = Job(0, MasterStateSgd), Job(0, MasterStateSgd)
-    for parameter in earlier.model.parameters():
+    for parameter, uninitialized in zip(earlier.model.parameters(), job.model.parameters(), strict=True):
         parameter.data.mul_(scale)
+        uninitialized.data.normal_()
     earlier.run_steps(1)
     state = copy.deepcopy(earlier.optimizer.state_dict())
     lab = job.open_lab(client) if is_loaded_late else None
@@ -90,6 +91,7 @@ def test_master_weights_of_checkpoint_are_replaced(
     job.run_steps(2)
     lab.abort()
     assert 0 < (flatten_weights(job.model) - flatten_weights(INITIAL)).abs().max() < 0.001
+    assert lab.dropped_step_count == (scale < 0)
 
 
 def train_unequal_ranks(is_marked: bool) -> None:

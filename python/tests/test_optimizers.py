@@ -1,13 +1,18 @@
 import contextlib
 import copy
+import functools
+import threading
+import types
 from typing import Any
 
 import pytest
 import torch
+from support import TIMEOUT_SECONDS, start_thread
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 import jinhollow
+from jinhollow import scalers
 from jinhollow.masters import MasterWeights
 from jinhollow.optimizers import Optimizers
 
@@ -187,6 +192,31 @@ def test_gradients_are_observed_after_closure(is_keyword: bool) -> None:
     assert (optimizer.step(closure=compute_loss) if is_keyword else optimizer.step(compute_loss)) == 0.5
     optimizer.step()
     assert events == ["closure", "probe", 1, "probe", 1]
+
+
+def test_reset_restarts_integer_step() -> None:
+    model = nn.Embedding(4, 2, sparse=True)
+    optimizer = torch.optim.SparseAdam(model.parameters())
+    model(torch.arange(2)).sum().backward()
+    optimizer.step()
+    assert Optimizers(model, optimizer).reset_state() == 1 and optimizer.state[model.weight]["step"] == 0
+
+
+def test_concurrent_labs_wrap_scaler_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    barrier, wrapped = threading.Barrier(2, timeout=1), []
+
+    def record_wrap(function: Any) -> Any:
+        wrapped.append(function)
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait()  # Without the lock, the other thread arrives here too.
+        return lambda _: function
+
+    monkeypatch.setattr(scalers, "_wrap_scaler_step", functools.cache(scalers._wrap_scaler_step.__wrapped__))
+    monkeypatch.setattr(scalers, "functools", types.SimpleNamespace(wraps=record_wrap))
+    optimizers = [torch.optim.SGD([torch.zeros(1)]) for _ in range(2)]
+    for future in [start_thread(scalers.register_scaler_hook, optimizer, print) for optimizer in optimizers]:
+        future.result(TIMEOUT_SECONDS).remove()
+    assert len(wrapped) == 1
 
 
 def test_reset_in_graph_keeps_quantization_table() -> None:

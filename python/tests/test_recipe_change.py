@@ -7,6 +7,7 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import lightning
 import pytest
@@ -33,8 +34,10 @@ from torch.utils.data import DataLoader
 import jinhollow.huggingface
 import jinhollow.lightning
 from jinhollow import Lab, Recipe, RoundDataset, RoundScheduler
+from jinhollow.client import Status
+from jinhollow.recipe import check_recipe
 from jinhollow.shard import Roster
-from jinhollow.waiter import find_start_round
+from jinhollow.waiter import NodeWaiter, find_start_round
 
 PRETRAINING = b'{"items": [0, 1000], "rate": 1}'
 FINE_TUNING = b'{"items": [5000, 5400], "rate": 0.125}'
@@ -214,3 +217,10 @@ def test_edit_in_on_recipe_follows_load(start_network: StartNetwork, has_evaluat
     labs[0].abort()
     assert len(seen) == 1 + has_evaluation and all(one.equal(flatten_weights(get_weights(client, 1))) for one in seen)
     assert not job.model[4].weight.any() and not labs[0].has_certified_weights
+
+
+@pytest.mark.quick
+def test_lab_that_starts_in_round_of_recipe_vote_waits_for_its_end() -> None:
+    client = mock.Mock(get_network=lambda: {"model": {"recipe_hash": "new"}})
+    client.get_status.side_effect = [Status(1, "open", 0, "", 0, 0, False, recipe_hash=one) for one in ("old", "new")]
+    assert check_recipe(NodeWaiter(client), INITIAL, None, None) == "new" and client.get_status.call_count == 2

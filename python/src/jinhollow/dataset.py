@@ -65,8 +65,8 @@ class RoundDataset(IterableDataset[Any]):
         if self._ranks != (None, None) and (rank is None or not 0 <= rank < (rank_count or 0)):
             raise ValueError(f"rank is {rank} and rank_count is {rank_count}, expected 0 <= rank < rank_count")
         # In memory that a rank shares with its workers: the round, the share's start and stop, the recipe's earlier
-        # running rounds, and its length, first_round and first_step_count. Then for each worker its last round and the
-        # number of its items in that round, so that a new iterator continues the share.
+        # running rounds, and its length, first_round and first_step_count. Then for each worker its last share and the
+        # number of its items in that, so that a new iterator continues the share.
         self._share: torch.Tensor | None = None
         self._given_rank_count, self._has_shared_batches = rank_count, False
 
@@ -132,9 +132,10 @@ class RoundDataset(IterableDataset[Any]):
                 continue
             self._switch_recipe(recipe)
             epoch, round_index = divmod(round_count, len(self._items) // self._round_size)
+            share_number = first_round + round_count  # The round after a pause continues the share of the paused ones.
             while int(self._share[0]) == round_number:
-                item_count = int(progress[1]) if progress[0] == round_number else 0
-                progress[:] = round_number, item_count + 1
+                item_count = int(progress[1]) if progress[0] == share_number else 0
+                progress[:] = share_number, item_count + 1
                 position = rank + rank_count * (worker_index + worker_count * item_count)
                 pass_index, offset = divmod(position, stop - start)
                 if position == stop - start and self._round_size < len(self._items):

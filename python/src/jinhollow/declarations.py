@@ -173,7 +173,8 @@ class DeclaredTensors:
 
     def get_tensors(self, references: References) -> dict[str, torch.Tensor]:
         """Return the tensors `references`, and not the gathered copies that FSDP2 puts into the module."""
-        tensors = {key: self._parameters.get(key, getattr(*reference, None)) for key, reference in references.items()}
+        known = self._parameters
+        tensors = {key: known[key] if key in known else getattr(*one, None) for key, one in references.items()}
         return {key: tensor for key, tensor in tensors.items() if tensor is not None}
 
     def check_module(self, trained_parameters: Iterable[torch.Tensor]) -> None:
@@ -181,10 +182,9 @@ class DeclaredTensors:
         present, specs = find_unique_references(self._model), self.declaration.specs
         present_references = set(present.values())
         for key, reference in (self.shared | self.frozen).items():
-            is_same = reference in present_references and reference.tensor is self._parameters.get(
-                key, reference.tensor
-            )
-            if not is_same or (key in specs and get_shape(reference.tensor) != specs[key].shape):
+            tensor = reference.tensor if reference in present_references else None
+            is_replaced = tensor is None or tensor is not self._parameters.get(key, tensor)
+            if is_replaced or (key in specs and get_shape(reference.tensor) != specs[key].shape):
                 raise ModelMismatchError(
                     f"tensor {key!r} was removed, replaced, tied or resized after Lab was created; "
                     "a run's tensors are fixed at its founding, so found another run with the changed model"

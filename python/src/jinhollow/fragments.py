@@ -131,8 +131,10 @@ class Fragment:
         block = Block(elements, [])
         for part in parts:
             for box, ranks in holders[part.key].items():
-                locate = partial(_locate_elements, elements, part, box)
-                if count := count_elements(torch.Size(), locate()[0]):
+                locate: Callable[[], Any] = partial(_locate_elements, elements, part, box)
+                if count := count_elements(torch.Size(), (indexes := locate())[0]):
+                    if not any(map(torch.is_tensor, indexes)):
+                        locate = partial(tuple, indexes)
                     offset = self.byte_counts[ranks[0]]
                     piece = Piece(part.key, self._specs[part.key], box, ranks, count, offset, locate)
                     self.byte_counts[ranks[0]] = -(-piece.byte_range.stop // 16) * 16  # Aligned for any dtype.

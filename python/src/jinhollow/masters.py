@@ -42,7 +42,7 @@ class MasterWeights:
         self._candidates = [] if self._are_declared else candidates
         self._state_keys: list[tuple[Optimizer, str]] = []
         self._unexamined: dict[Optimizer, Tensors] = {}  # with the samples of the state from before its next step
-        self._reloaded: list[Optimizer] = []
+        self._reloaded: list[Optimizer] = [other for other in self._candidates if vars(other).get("state")]
         self._offloaded: Tensors = {}  # By key, the tensor that the optimizer steps instead of the parameter.
         self._unedited: Tensors = {}  # By key, the shards from before an edit that cannot be computed from a copy.
         for optimizer in self._candidates:
@@ -60,7 +60,7 @@ class MasterWeights:
         return [optimizer.register_load_state_dict_post_hook(self._reloaded.append) for optimizer in owners]
 
     def replace_loaded_copies(self) -> None:
-        """Call it before a step. A copy from an optimizer's load_state_dict may be that of other weights."""
+        """Call it before a step. A copy from an optimizer's checkpoint may be that of other weights."""
         while self._reloaded:
             self._record_state(self._reloaded.pop())
             self.accept_edits()
@@ -77,9 +77,11 @@ class MasterWeights:
 
     def remove_masters(self, stepped_tensors: Sequence[torch.Tensor], model: torch.nn.Module) -> list[torch.Tensor]:
         """Return `stepped_tensors` without the master weights. Declared ones may be parts of any other tensor."""
-        parameter_ids, master_ids = set(map(id, model.parameters())), set(map(id, self._offloaded.values()))
-        others = [tensor for tensor in stepped_tensors if id(tensor) not in master_ids]
-        return [tensor for tensor in others if id(tensor) in parameter_ids or not self._are_declared]
+        if self._are_declared:
+            parameter_ids = set(map(id, model.parameters()))
+            return [tensor for tensor in stepped_tensors if id(tensor) in parameter_ids]
+        master_ids = set(map(id, self._offloaded.values()))
+        return [tensor for tensor in stepped_tensors if id(tensor) not in master_ids]
 
     def check_offloaded(self) -> None:
         """Call this after a step. Parameters with equal initial values may have been paired in another order."""
@@ -104,7 +106,7 @@ class MasterWeights:
                 if weights.any() and torch.equal(weights, values):
                     self._state_keys.append((optimizer, name))
                     is_stale |= name in earlier
-                elif 2 * weights.dist(values) < weights.norm():
+                elif _is_similar(weights, values):
                     raise UnsupportedError(
                         f"the optimizer's state {name!r} of tensor {key!r} holds weights, which would pull it "
                         f"away from each certified model; {MASTER_WEIGHTS_ADVICE}, or None to leave the state as it is"
@@ -175,8 +177,9 @@ class MasterWeights:
         return select_partition(shard, self.partitions[key]) if key in self.partitions else shard
 
     def _list_piece_copies(self, piece: Piece) -> list[torch.Tensor]:
-        is_held = piece.key in self._parameters and self.partitions.get(piece.key, piece.box) == piece.box
-        return self._list_copies(piece.key) if is_held and self.may_exist else []
+        if not self.may_exist or piece.key not in self._parameters:
+            return []
+        return self._list_copies(piece.key) if self.partitions.get(piece.key, piece.box) == piece.box else []
 
     def _list_copies(self, key: str) -> list[torch.Tensor]:
         parameter = self._parameters[key]
@@ -186,10 +189,10 @@ class MasterWeights:
         return [get_local_shard(copy).detach() for copy in copies if copy is not None]
 
     def _record_state(self, optimizer: Optimizer) -> None:
-        """Find the copies that already equal the parameters. Only a step can reveal those of other weights."""
+        """Find the copies that resemble the parameters. Only a step can reveal those of very different weights."""
         self._unexamined[optimizer] = {}
         for name, (_, weights, values) in self._sample_state(optimizer).items():
-            if weights.any() and torch.equal(weights, values):
+            if _is_similar(weights, values):
                 self._state_keys.append((optimizer, name))
             else:
                 self._unexamined[optimizer][name] = values
@@ -208,6 +211,10 @@ class MasterWeights:
         return {
             name: (keys[0], torch.cat(weights), torch.cat(values)) for name, (keys, weights, values) in columns.items()
         }
+
+
+def _is_similar(weights: torch.Tensor, values: torch.Tensor) -> bool:
+    return bool(2 * weights.dist(values) < weights.norm())
 
 
 def _is_copy(master: torch.Tensor, parameter: torch.Tensor) -> bool:

@@ -4,15 +4,18 @@ import math
 import zlib
 from collections import deque
 from collections.abc import Mapping
+from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
 import torch
 
-from jinhollow.tensors import HostCopy, Tensors, get_local_shard, is_finite, is_plain, supports_arithmetic
+from jinhollow.tensors import HOST, HostCopy, Tensors, get_local_shard, is_finite, is_plain, supports_arithmetic
 
 # The number of 8-byte words that are summed separately. It is prime, so that rows rarely fall on the same sums.
 _LANE_COUNT = 1021
+_ROW_BYTES = 8 * _LANE_COUNT
+_BATCH_LENGTH = 256
 _SAMPLE_ELEMENTS = 256
 # A step has undone a load if it is this many times closer to the earlier weights than the load was.
 _MIN_UNDO_FACTOR = 4
@@ -33,13 +36,18 @@ class Checksums:
         self.devices: dict[str, torch.device] = {}
         self._values: dict[str, float] = {}
         groups: dict[tuple[torch.device, torch.dtype], Tensors] = {}
+        small_groups: dict[torch.dtype, Tensors] = {}
         for key, tensor in tensors.items():
             if is_plain(shard := _get_values(tensor)):
-                device = self.devices[key] = (devices or {}).get(key, shard.device)
-                if device.type == "cpu" or not supports_arithmetic(shard):
-                    self._values[key] = _compute_host_checksum(shard.detach().cpu())
-                else:
+                device = self.devices[key] = devices.get(key, shard.device) if devices else shard.device
+                if device != HOST and supports_arithmetic(shard):
                     groups.setdefault((device, shard.dtype), {})[key] = shard.to(device)
+                elif shard.is_cpu and shard.nbytes < _ROW_BYTES:
+                    small_groups.setdefault(shard.dtype, {})[key] = shard
+                else:
+                    self._values[key] = _compute_host_checksum(shard.detach().cpu())
+        for shards in small_groups.values():
+            self._values.update(zip(shards, _list_small_checksums(list(shards.values())), strict=True))
         self._copies = [(list(shards), _sum_magnitudes(list(shards.values()))) for shards in groups.values()]
 
     @property
@@ -89,9 +97,26 @@ def _compute_host_checksum(shard: torch.Tensor) -> float:
         return _NONFINITE
     data: Any = shard.reshape(-1).contiguous().view(torch.uint8).numpy()
     # Summing is several times as fast as the CRC, which therefore gets only the sums and the remainder.
-    length = len(data) - len(data) % (8 * _LANE_COUNT)
+    length = len(data) - len(data) % _ROW_BYTES
     sums = data[:length].view(np.uint64).reshape(-1, _LANE_COUNT).sum(0) if length else b""
     return zlib.crc32(data[length:], zlib.crc32(sums))
+
+
+@torch.no_grad()
+def _list_small_checksums(shards: list[torch.Tensor]) -> list[float]:
+    """Return _compute_host_checksum of tensors below _ROW_BYTES with one dtype, with few calls of PyTorch."""
+    checksums: list[float] = []
+    for start in range(0, len(shards), _BATCH_LENGTH):
+        batch = shards[start : start + _BATCH_LENGTH]
+        if not is_finite(values := torch._C._nn.flatten_dense_tensors(batch)):
+            checksums += [_compute_host_checksum(shard.detach()) for shard in batch]
+            continue
+        data, ends = (
+            values.detach().contiguous().view(torch.uint8).numpy().data,
+            accumulate(one.nbytes for one in batch),
+        )
+        checksums += [zlib.crc32(data[first:end]) for first, end in pairwise([0, *ends])]
+    return checksums
 
 
 class WeightMonitor:

@@ -133,10 +133,15 @@ def _find_sources(
         for name in names
         if (match := aliases.get(name)) is not None and id(match) in keys
     }
-    if shapes.keys() - sources.keys():
+    for name in (shapes.keys() & sources.keys()) if getattr(root, "_weight_conversions", None) else []:
+        # from_pretrained transposes the fused experts of Transformers 4 under the same name, and saves them as they are.
+        if len(shape := list(shapes[name])) == 3 and shape != sources[name].shape == [shape[0], shape[2], shape[1]]:
+            indexes = StridedIndexes(shape, [shape[1] * shape[2], 1, shape[1]], 0)
+            sources[name] = Source(shape, [Part(sources[name].parts[0].key, indexes)])
+    if set(names) - sources.keys():
         matched_keys = {source.parts[0].key for source in sources.values()}
         remaining = {name: tensor for name, tensor in tensors.items() if keys[id(tensor)] not in matched_keys}
-        sources = dict(_trace_conversion(root, remaining, shapes, keys)) | sources
+        sources = dict(_trace_conversion(root, remaining, shapes, other_names, keys)) | sources
     return sources
 
 
@@ -165,7 +170,7 @@ def _list_adapter_aliases(peft: Any, root: Any, tensors: Tensors, adapter_name: 
 
 
 def _trace_conversion(
-    root: nn.Module, tensors: Tensors, shapes: Shapes, keys: Mapping[int, str]
+    root: nn.Module, tensors: Tensors, shapes: Shapes, other_names: Collection[str], keys: Mapping[int, str]
 ) -> Iterator[tuple[str, Source]]:
     """Learn how save_pretrained renames, splits and joins `tensors`, by applying it to tensors of element indexes."""
     loading = sys.modules.get("transformers.core_model_loading")
@@ -183,7 +188,7 @@ def _trace_conversion(
             numbered[name] = torch.arange(start, end, dtype=dtype, device="cpu").view(get_shape(tensor))
             ranges[name], start = (start, end), end
         for saved_name, indexes in loading.revert_weight_conversion(root, dict(numbered)).items():
-            if saved_name not in shapes:
+            if saved_name not in shapes and saved_name not in other_names:
                 continue
             first, last = map(int, indexes.aminmax())
             parts = []

@@ -297,6 +297,8 @@ def reset_optimizer_state(
             if is_zeroed and not isinstance(optimizer, torch.optim.LBFGS):
                 for name, value in state.items():
                     _zero_state(name, value)
+                if isinstance(state.get("step"), int):  # as in SparseAdam
+                    state["step"] = 0
             else:
                 state.clear()
     return reset_count

@@ -6,6 +6,7 @@ import json
 import os
 import re
 import sys
+import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -18,7 +19,7 @@ from jinhollow.errors import ApiError, ModelMismatchError
 from jinhollow.names import find_adapter_name
 from jinhollow.reporter import logger
 from jinhollow.tensors import get_local_shard, is_plain, list_references
-from jinhollow.waiter import NodeWaiter
+from jinhollow.waiter import POLL_SECONDS, NodeWaiter, find_final_error
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
 _LOCAL_KEYS = re.compile(
@@ -27,6 +28,8 @@ _LOCAL_KEYS = re.compile(
     r"|architectures|auto_map(ping)?|quantization_config|gradient_checkpointing|vocab_size|id2label|label2id"
     r"|problem_type|inference_mode|revision|target_modules|modules_to_save|runtime_config|pretraining_tp"
 )
+# Transformers obeys these keys for every model, although no class has them.
+_IMPLICIT_DEFAULTS = {"is_causal": True}
 # These values of init_lora_weights also change the weights of the base model.
 _BASE_CHANGING_INITIALIZATION = re.compile(r"pissa.*|olora|corda|loftq|lora_ga")
 _PEFT_WRAPPER = re.compile(r"\.(base_layer|token_adapter)(?=\.)")
@@ -36,7 +39,7 @@ def check_recipe(
     waiter: NodeWaiter, model: nn.Module, expected_recipe: bytes | None, model_directory: str | os.PathLike[str] | None
 ) -> str:
     """Return the hash of the network's recipe, after check_commitment. Raise ValueError unless it is `expected_recipe`."""
-    description = waiter.retry_request(waiter.client.get_network)["model"]
+    description = _fetch_model_description(waiter)
     if expected_recipe is not None:
         recipe_hash = hashlib.sha256(expected_recipe).hexdigest()
         if recipe_hash != description["recipe_hash"]:
@@ -49,6 +52,15 @@ def check_recipe(
             raise
         logger.warning("the model's configuration is not checked, because no node has supplied the recipe: %s", error)
     return str(description["recipe_hash"])
+
+
+def _fetch_model_description(waiter: NodeWaiter) -> Any:
+    """Wait while it has a voted recipe that the status, and so the Lab's first round, does not have yet."""
+    while True:
+        description, status = waiter.retry_request(waiter.client.get_network)["model"], waiter.poll_status()
+        if status and (status.recipe_hash == description["recipe_hash"] or find_final_error(status)):
+            return description
+        time.sleep(POLL_SECONDS)
 
 
 def check_commitment(recipe: bytes, model: nn.Module, model_directory: str | os.PathLike[str] | None) -> None:
@@ -200,6 +212,7 @@ def _compare_values(path: str, actual: Any, expected: Any) -> Iterator[str]:
     # The keys of a configuration depend on the library's release. Those of any other dictionary are data.
     is_config = isinstance(expected, dict) and (path.endswith("config") or "model_type" in expected)
     if is_config and isinstance(actual, dict):
+        actual, expected = _IMPLICIT_DEFAULTS | actual, _IMPLICIT_DEFAULTS | expected
         for key in expected:
             if key in actual and not _LOCAL_KEYS.fullmatch(str(key)):
                 yield from _compare_values(f"{path}.{key}", actual[key], expected[key])

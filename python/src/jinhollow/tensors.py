@@ -21,6 +21,8 @@ if os.name == "posix":  # A fork shares the pages of allocate_bytes, so ranks wo
 
 # The attributes under which torch.compile and checkpoint_wrapper keep the original module.
 _WRAPPED_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
+_WRAPPER_CLASSES = (DataParallel, DistributedDataParallel)
+_NO_CONTEXT = nullcontext()
 
 
 class TensorReference(NamedTuple):
@@ -31,8 +33,8 @@ class TensorReference(NamedTuple):
 
     @property
     def tensor(self) -> torch.Tensor:
-        tensor: torch.Tensor = getattr(self.owner, self.attribute)
-        return tensor
+        parameter = self.owner._parameters.get(self.attribute)  # Module.__getattr__ takes ten times as long.
+        return cast(torch.Tensor, getattr(self.owner, self.attribute)) if parameter is None else parameter
 
     @property
     def is_buffer(self) -> bool:
@@ -51,7 +53,7 @@ def list_references(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, 
     for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
         if tensor is not None and get_shape(tensor).numel() > 0:
             yield prefix + attribute, TensorReference(module, attribute)
-    is_wrapper = isinstance(module, DataParallel | DistributedDataParallel)
+    is_wrapper = isinstance(module, _WRAPPER_CLASSES)
     for name, child in module._modules.items():
         if child is not None:
             yield from list_references(
@@ -74,7 +76,7 @@ def is_sharded(tensor: torch.Tensor) -> bool:
 
 def get_shape(tensor: torch.Tensor) -> torch.Size:
     """Return the shape of the whole tensor. DeepSpeed's ZeRO stage 3 keeps a parameter empty outside its module."""
-    return torch.Size(getattr(tensor, "ds_shape", tensor.shape))
+    return torch.Size(tensor.ds_shape) if hasattr(tensor, "ds_shape") else tensor.shape
 
 
 def get_local_shard(tensor: torch.Tensor) -> torch.Tensor:
@@ -147,13 +149,15 @@ def is_integral(tensor: torch.Tensor) -> bool:
 
 def count_spanned_elements(tensor: torch.Tensor) -> int:
     """Return the length of the storage range from the first to the last element of `tensor`."""
+    if tensor.is_contiguous():
+        return tensor.numel()
     last_index = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
-    return last_index + 1 if tensor.numel() else 0
+    return last_index + 1
 
 
 def has_internal_overlap(tensor: torch.Tensor) -> bool:
     """Report whether elements of `tensor` share memory, as after expand, meshgrid or unfold."""
-    if not is_plain(tensor):
+    if not is_plain(tensor) or tensor.is_contiguous():
         return False
     is_expanded = any(size > 1 and stride == 0 for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
     return is_expanded or count_spanned_elements(tensor) < tensor.numel()
@@ -161,7 +165,7 @@ def has_internal_overlap(tensor: torch.Tensor) -> bool:
 
 def allow_inplace_update(tensor: torch.Tensor) -> AbstractContextManager[None]:
     """Return a context in which `tensor` is writable even if it was created in inference mode."""
-    return torch.inference_mode() if tensor.is_inference() else nullcontext()
+    return torch.inference_mode() if tensor.is_inference() else _NO_CONTEXT
 
 
 def remove_internal_overlap(tensor: torch.Tensor) -> None:
@@ -209,7 +213,7 @@ def get_scratch(name: str, length: int, dtype: torch.dtype, device: torch.device
     """Return a vector that is valid until this thread asks for `name` again. Temporaries would fragment the heap."""
     if device != HOST:
         return torch.empty(length, dtype=dtype, device=device)
-    if len(vars(_scratch).get(name, ())) < length * dtype.itemsize:
+    if (memory := vars(_scratch).get(name)) is None or memory.numel() < length * dtype.itemsize:
         setattr(_scratch, name, allocate_bytes(length * dtype.itemsize))
     return cast(torch.Tensor, getattr(_scratch, name)[: length * dtype.itemsize].view(dtype))
 

@@ -92,8 +92,9 @@ class Transfers:
         if (shapes := read_shapes(stream)) != fragment.shapes:
             raise ModelMismatchError(f"the node sent other tensors for fragment {fragment_index} than it lists")
         progress = Progress(4 * sum(map(math.prod, shapes.values())))
+        name_indexes = {name: index for index, name in enumerate(self._names[fragment_index])}
         for name in shapes:
-            name_index = self._names[fragment_index].index(name)
+            name_index = name_indexes[name]
             for index, block in enumerate(fragment.blocks[name]):
                 if stopped and stopped.is_set():
                     raise StoppedError
@@ -112,9 +113,10 @@ class Transfers:
         The result does not keep the file of `base`, because the traceback of a failed upload may refer to it.
         """
         fragment, names, base_number = self._fragments[fragment_index], self._names[fragment_index], base.number
+        name_indexes = {name: index for index, name in enumerate(names)}
 
         def iterate_values(name: str) -> Iterator[torch.Tensor]:
-            name_index = names.index(name)
+            name_index = name_indexes[name]
             for index, block in enumerate(fragment.blocks[name]):
                 values = get_scratch("block", len(block.elements), torch.float32).zero_()
                 self._send_command(_Command(fragment_index, name_index, index, base_number, round_number), values)
