@@ -39,8 +39,12 @@ In checkpoints of a large model, with one fragment:
 The first idea was to raise the estimate alone. That would have left the disks of running networks too small for the pause of their upgrade. Deleting kept models on a
 full disk was rejected, because another program can fill it. Leases would add up to six checkpoints to the estimate, so a full disk ends them instead.
 
+An export of a model of 256 fragments that a light node must replay opened 1,791 files, and took 4 s before its first byte. That was left as it is.
+
 ## What the property test found
 
 - `model list` hid a readable round for up to four cycles after a skip, because it computed the window from the skip's checkpoint.
 - The backfill downloaded every paused checkpoint, and copied each download, which exceeded the estimate.
+- In 2 of 200 seeds the disk exceeded the bound. In one, two skips in a pause had each copied the model; a skip is now a hard link. In the other, the bound had not counted two
+  rollbacks whose checkpoints a node still kept after an outage. 400 seeds pass.
 - Its first disk check caught neither missing pruning: a small model's aggregates are so large that their reserve hid a checkpoint. It now bounds both separately.

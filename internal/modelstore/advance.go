@@ -108,7 +108,7 @@ func (s *Store) storeCheckpoint(stepped aggregation.Blob, isUnchanged bool) {
 	round, id := stepped.Round, fileID{Checkpoint, stepped.Round, stepped.Index}
 	s.pruneOrReport(round)
 	// Only the Load that produced the model can have stored it.
-	if isStored := s.files.exists(id) || isUnchanged && s.linkEqualFragment(id); !isStored {
+	if isStored := s.files.exists(id) || isUnchanged && s.linkEqualFragment(stepped.Root, id); !isStored {
 		s.storeCurrentFragment(stepped, Checkpoint)
 	}
 	if s.completeCheckpoint(round, verifyAndFetch); s.ctx.Err() != nil {

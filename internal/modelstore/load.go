@@ -96,6 +96,9 @@ func (s *Store) loadModel(job aggregation.Load, downloads []*heldBlob, heldRound
 // loadFragment stores source as a checkpoint of round, and reports whether memory or the files have given it.
 func (s *Store) loadFragment(source aggregation.Blob, round uint64) (isStored bool) {
 	id := fileID{Checkpoint, round, source.Index}
+	if s.current.findTree(source) != nil && s.linkEqualFragment(source.Root, id) {
+		return true
+	}
 	if isCurrent, err := s.writeCurrentFragment(source, id); isCurrent {
 		return err == nil
 	}

@@ -76,9 +76,11 @@ func TestPauseNeedsTheSpaceOfOneCheckpoint(t *testing.T) {
 		limit := w.light.disk.takePeak()
 		limit.fragmentBytes += model.GetCheckpointSize(w.config, 1)
 		limit.aggregateBytes += GetAggregateSize(w.config, 1) / 10
-		w.runUntil(60)
-		if peak := w.light.disk.takePeak(); peak.fragmentBytes > limit.fragmentBytes || peak.aggregateBytes > limit.aggregateBytes {
-			t.Errorf("the files have %+v, expected at most %+v", peak, limit)
+		for round := uint64(24); round <= 60; round++ {
+			w.runRound("", map[uint64]*uint64{41: new(uint64(40))}[round]) // Round 41 is skipped.
+			if size := w.light.disk.takePeak(); size.fragmentBytes > limit.fragmentBytes || size.aggregateBytes > limit.aggregateBytes {
+				t.Fatalf("after round %d the files have %+v, expected at most %+v", round, size, limit)
+			}
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 var (
@@ -47,18 +48,14 @@ func (s *Store) copyFragment(ctx context.Context, checkpoint aggregation.Blob, i
 	return s.writeFile(id, bufio.NewReaderSize(reader.newSection(), model.CheckpointChunkSize))
 }
 
-// linkEqualFragment makes id a name of an intact file with the same certified contents, so that a pause needs no disk space.
-func (s *Store) linkEqualFragment(id fileID) (isLinked bool) {
-	expected, err := s.getCertifiedBlob(id)
-	if err != nil {
-		return false
-	}
+// linkEqualFragment makes id a name of an intact file whose certified hash is root, so that a pause or a skip needs no disk space.
+func (s *Store) linkEqualFragment(root signing.Hash, id fileID) (isLinked bool) {
 	stored, _ := s.files.listFiles(Checkpoint, Latest)
 	for _, other := range slices.Backward(stored) {
 		if other.fragment != id.fragment || other == id {
 			continue
 		}
-		if certified, _ := s.getCertifiedBlob(other); certified.Root == expected.Root {
+		if certified, _ := s.getCertifiedBlob(other); certified.Root == root {
 			file := &storedFragment{store: s, verification: verifyAll}
 			file.base, _ = file.openFirst(other)
 			isLinked = file.linkAs(id)

@@ -162,7 +162,7 @@ func (s *Store) repairFile(id fileID) error {
 // replaceFile rebuilds id from the other files, or else fetches it.
 func (s *Store) replaceFile(ctx context.Context, id fileID) error {
 	if id.kind != Aggregate {
-		if s.linkEqualFragment(id) {
+		if certified, err := s.getCertifiedBlob(id); err == nil && s.linkEqualFragment(certified.Root, id) {
 			return nil
 		}
 		if err := s.storeFragment(ctx, id, verifyAndFetch); !errors.Is(err, ErrPruned) {

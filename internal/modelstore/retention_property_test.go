@@ -80,6 +80,8 @@ type retentionLab struct {
 	firstRound uint64
 	// downloadedRounds are those of the checkpoints that it has loaded after outages.
 	downloadedRounds []uint64
+	// staleRounds are those whose models it had before the last of those. They stay while that checkpoint is recent.
+	staleRounds []uint64
 	// spareCheckpointCounts has, for the last two checks, the checkpoints that the estimate has been raised by.
 	spareCheckpointCounts []int
 }
@@ -131,6 +133,7 @@ func (w *retentionNetwork) startLab(lab *retentionLab) {
 	}
 	if isEmpty || lab.round < aggregation.GetOldestServedCheckpoint(w.config, lastRound) {
 		lab.firstRound = aggregation.RoundDownToCheckpoint(w.config, lastRound)
+		lab.staleRounds = must(lab.ListModels())
 		lab.downloadedRounds = append(lab.downloadedRounds, lab.firstRound)
 		must(0, lab.loadModel(lab.firstRound, lab.firstRound))
 		lab.finalizeRound(w.run.rounds[lab.firstRound])
@@ -263,6 +266,9 @@ func (w *retentionNetwork) checkLab(lab *retentionLab) {
 // checkDiskBytes compares the peak since the last call with the estimate, to which each pin and each further Load adds a checkpoint.
 func (w *retentionNetwork) checkDiskBytes(lab *retentionLab, windowRounds []uint64, oldCount int) {
 	loadCount, interval := 0, int64(lab.getCheckpointInterval(lab.round)/w.history.cycle)
+	if slices.Contains(windowRounds, lab.firstRound) {
+		windowRounds = append(windowRounds, lab.staleRounds...)
+	}
 	for round, isLoaded := range w.history.isLoaded {
 		if (isLoaded || slices.Contains(lab.downloadedRounds, uint64(round))) && slices.Contains(windowRounds, uint64(round)) {
 			loadCount++
