@@ -617,6 +617,11 @@ components:
               rejected_count: {$ref: "#/components/schemas/Count", description: The rejected updates of all labs.}
               required_count: {$ref: "#/components/schemas/Count", description: 'The fewest updates that can move the model, if they come from the heaviest labs.'}
               model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate and until the round's model is certified.}
+              credit: {$ref: "#/components/schemas/Count", description: As in the ledger. Absent until the round's model is certified.}
+              reputation: {type: number, description: As `credit`.}
+              note: {type: string, description: Why the credit or the reputation is lower.}
+              joining: {type: boolean, description: Present if the lab did not count in the round's aggregate.}
+              lab: {$ref: "#/components/schemas/Count", description: The lab's participant number in that round.}
               unmoved_reason: {type: string, description: Why `model_moved` is false. Absent while the round may still move the model.}
               clip_factor: {type: number, description: The share of the norm that the aggregate kept. Only for the last finalized round.}
               clip_warning: {type: string, description: The likely cause of a `clip_factor` below 0.8.}

@@ -67,14 +67,20 @@ func countUpdatedParameters(tensors []genesis.Tensor) (count int) {
 	return count
 }
 
+func chooseOuterMomentum(fragmentCount int) float64 {
+	if fragmentCount > 1 {
+		return fragmentOuterMomentum
+	}
+	return genesis.DefaultSettings().OuterMomentum
+}
+
 // newFoundingSettings returns the defaults of a network of fragmentCount fragments.
 func newFoundingSettings(members []genesis.Member, fragmentCount int) genesis.Settings {
 	settings := genesis.DefaultSettings()
-	settings.OuterRate = chooseOuterRate(listWeights(members))
+	settings.OuterRate, settings.OuterMomentum = chooseOuterRate(listWeights(members)), chooseOuterMomentum(fragmentCount)
 	if fragmentCount > 1 {
 		// A result of 2 bits would round away the share of a light lab (journal/bugs/bug-narrow-result-drops-light-labs.md).
 		settings.FragmentCount, settings.UpdateBits = fragmentCount, 1
-		settings.OuterMomentum = fragmentOuterMomentum
 		// Bans and the warm-up last as many cycles, and a cycle's seeds together are as safe as one seed of an unsplit model.
 		settings.BanRounds *= uint64(fragmentCount)
 		settings.HolderWarmupRounds *= uint64(fragmentCount)

@@ -20,7 +20,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -104,7 +106,7 @@ func (c *genesisSuccessorCommand) Run(ctx context.Context) (err error) {
 	if err := initializer.writeFiles(nodeConfig, files, config); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Remove(checkpointPath), os.Remove(recipePath)); err != nil {
+	if err := errors.Join(next.saveAddressHints(filepath.Join(c.Directory, nodeConfig.DataDirectory)), os.Remove(checkpointPath), os.Remove(recipePath)); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "The successor starts from the model after round %d. Compare its network id with the other survivors'. "+
@@ -328,21 +330,32 @@ func (s successor) buildNodeFiles(config node.ConfigFile, genesisText []byte) (_
 	return &config, files, nil
 }
 
-// selectPeerAddresses renumbers the operator's overrides. An override hides the later moves of its peer, so the addresses
-// from signed records are added only if no full node is left at its roster address to pass such records on.
+// selectPeerAddresses renumbers the operator's overrides.
 func (s successor) selectPeerAddresses(overrides map[genesis.Participant]string) map[genesis.Participant]string {
-	moved, overridden := map[genesis.Participant]string{}, map[genesis.Participant]string{}
+	overridden := map[genesis.Participant]string{}
+	for _, move := range s.listMoves(func(previous genesis.Participant) bool { return overrides[previous] != "" }) {
+		overridden[move.Participant] = move.Address
+	}
+	return overridden
+}
+
+// listMoves returns, without signatures, the addresses of the selected survivors that differ from the roster's.
+func (s successor) listMoves(isSelected func(previous genesis.Participant) bool) (moves []addressbook.Record) {
 	for previous, address := range s.predecessor.Addresses {
-		if participant, survives := s.participants[previous]; survives && s.members[participant].Address == s.predecessor.Members[previous].Address {
-			if moved[participant] = address; overrides[previous] != "" {
-				overridden[participant] = address
-			}
+		participant, survives := s.participants[previous]
+		if rosterAddress := s.predecessor.Members[previous].Address; survives && isSelected(previous) && s.members[participant].Address == rosterAddress {
+			moves = append(moves, addressbook.Record{Participant: participant, RosterAddress: rosterAddress, Address: address})
 		}
 	}
-	for participant, member := range s.members {
-		if member.Full && moved[genesis.Participant(participant)] == "" {
-			return overridden
-		}
+	return moves
+}
+
+// saveAddressHints lets the node reach the labs that have moved, until they sign their addresses for the successor. The genesis
+// file cannot have those addresses, because they are not certified, and so can differ between the survivors.
+func (s successor) saveAddressHints(dataDirectory string) error {
+	fileSystem, err := store.NewOSFS(dataDirectory)
+	if err != nil {
+		return err
 	}
-	return moved
+	return addressbook.SaveHints(fileSystem, s.listMoves(func(genesis.Participant) bool { return true }))
 }

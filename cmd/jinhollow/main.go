@@ -62,6 +62,12 @@ func main() {
 	if err == nil {
 		return
 	}
+	exitWithError(err)
+}
+
+// exitWithError also exits if standard error is blocked.
+func exitWithError(err error) {
+	time.AfterFunc(flushTimeout, func() { os.Exit(getExitCode(err)) })
 	fmt.Fprintln(os.Stderr, "jinhollow:", err)
 	os.Exit(getExitCode(err))
 }
@@ -96,8 +102,7 @@ func newSignalContext() (context.Context, error) {
 
 func exitAfterShutdownTimeout() {
 	time.Sleep(shutdownTimeout)
-	fmt.Fprintf(os.Stderr, "jinhollow: the command did not stop within %s\n", shutdownTimeout)
-	os.Exit(exitFailure)
+	exitWithError(fmt.Errorf("the command did not stop within %s", shutdownTimeout))
 }
 
 func runCommand(args []string) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"os/exec"
 	"os/signal"
 	"syscall"
@@ -49,7 +51,11 @@ func (c *nodeCommand) Run() error {
 	if err := checkListenAddresses(config); err != nil {
 		return err
 	}
-	options, err := c.buildOptions(config)
+	log := &logQueue{output: os.Stderr, reportLoss: func(droppedCount int) {
+		config.NewLogger(os.Stderr).Error("log records were dropped, because standard error was blocked", "count", droppedCount)
+	}}
+	defer log.flush()
+	options, err := c.buildOptions(config, config.NewLogger(log))
 	if err != nil {
 		return err
 	}
@@ -122,8 +128,8 @@ func (c *nodeCommand) Run() error {
 	return group.Wait()
 }
 
-func (c *nodeCommand) buildOptions(config *node.ConfigFile) (node.Options, error) {
-	options := node.Options{Logger: config.NewLogger(), Retention: config.Retention, AdvertisedAddress: config.AdvertisedAddress}
+func (c *nodeCommand) buildOptions(config *node.ConfigFile, logger *slog.Logger) (node.Options, error) {
+	options := node.Options{Logger: logger, Retention: config.Retention, AdvertisedAddress: config.AdvertisedAddress}
 	switch {
 	case c.Restored:
 		options.Recovery = signer.RecoveryRestored

@@ -130,7 +130,7 @@ func adviseSettings(rows []weightAdvice, settings genesis.Settings) map[string]s
 	for _, row := range rows {
 		weights, proposedWeights = append(weights, row.Weight), append(proposedWeights, row.ProposedWeight)
 	}
-	isDefault := settings.OuterRate == chooseOuterRate(weights) && settings.OuterMomentum == genesis.DefaultSettings().OuterMomentum
+	isDefault := settings.OuterRate == chooseOuterRate(weights) && settings.OuterMomentum == chooseOuterMomentum(settings.GetFragmentCount())
 	if rate := chooseOuterRate(proposedWeights); isDefault && rate != settings.OuterRate {
 		return map[string]string{"outer_rate": fmt.Sprint(rate)}
 	}

@@ -82,6 +82,13 @@ func TestAdvisedOuterRateReplacesOnlyTheDefault(t *testing.T) {
 	}
 }
 
+func TestAdvisedOuterRateReplacesTheDefaultOfANetworkWithFragments(t *testing.T) {
+	rows := []weightAdvice{{Weight: 1, ProposedWeight: 80}, {Weight: 1, ProposedWeight: 10}, {Weight: 1, ProposedWeight: 10}}
+	if advice := adviseSettings(rows, newFoundingSettings(make([]genesis.Member, len(rows)), 2)); advice["outer_rate"] != "0.7" {
+		t.Errorf("the advice is %v, expected outer_rate 0.7", advice)
+	}
+}
+
 func TestOneProposalAdds600FullNodes(t *testing.T) {
 	var amendment genesis.Amendment
 	for index := range 600 {

@@ -109,9 +109,11 @@ func describeParticipant(status api.Status) string {
 
 func describeOutcome(round api.RecentRound) string {
 	switch {
+	case round.IsUnpaid():
+		return "accepted but unpaid"
 	case round.Reason == "" && round.Undone:
 		return "accepted but undone"
-	case round.Reason == "" && round.UnmovedReason != "":
+	case round.Reason == "" && (round.UnmovedReason != "" || round.IsJoining):
 		return "accepted but not applied"
 	}
 	return cmp.Or(round.Reason, "accepted")

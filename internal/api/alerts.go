@@ -14,6 +14,9 @@ import (
 // maxNamedPeers bounds the peers that one alert names. Status.WaitingFor and Status.DialErrors are complete.
 const maxNamedPeers = 10
 
+// minReputation is the reputation below which a lab is alerted.
+const minReputation = 0.5
+
 // listAlerts returns what needs an operator's attention, most urgent first.
 func listAlerts(status Status, config *genesis.Config) []string {
 	const waitingFormat = "Waiting for these full nodes:%s"
@@ -146,10 +149,18 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 			excludedCount++
 		}
 	}
-	if last.Reason != "" {
+	if status.Activity == certificate.Inactive && last.Reason == certificate.Missing.String() {
+		alerts = append(alerts, "This lab is inactive until its next accepted update.")
+	} else if last.Reason != "" {
 		alerts = append(alerts, fmt.Sprintf(
 			"This lab was excluded as %s in round %d, and did not count in %d of the last %d rounds. `jinhollow explain %d %d` says why.",
-			last.Reason, last.Round, excludedCount, len(rounds), last.Round, last.participant))
+			last.Reason, last.Round, excludedCount, len(rounds), last.Round, last.Lab))
+	}
+	if settled := findLastSettled(rounds); settled != nil && settled.IsUnpaid() {
+		alerts = append(alerts, fmt.Sprintf("Round %d accepted this lab's update without credit. %s `jinhollow explain %[1]d %[3]d` says more.", settled.Round, settled.Note, settled.Lab))
+	} else if settled != nil && settled.Reason == "" && !settled.IsJoining && *settled.Reputation < minReputation {
+		alerts = append(alerts, fmt.Sprintf("This lab's update counted with %d%% of its weight in round %d. `jinhollow explain %[2]d %[3]d` says why.",
+			int(100**settled.Reputation), settled.Round, settled.Lab))
 	}
 	if last.RejectedCount > last.AcceptedCount && last.UnmovedReason != "" || last.Reason == certificate.Rejected.String() && last.RejectedCount > 1 {
 		alerts = append(alerts, fmt.Sprintf("Round %d rejected %d of the %d updates that were published in time.",

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -24,6 +25,22 @@ func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { s.collectMetrics(metrics, s.buildStatus(r.Context())) }))
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	return nil
+}
+
+// trafficCounters never decrease. The node's control bytes can, because they are the difference of two counters that advance at different times.
+type trafficCounters struct {
+	mutex   sync.Mutex
+	maximum node.Traffic
+}
+
+func (c *trafficCounters) observe(traffic node.Traffic) node.Traffic {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.maximum = node.Traffic{
+		PayloadReceived: max(c.maximum.PayloadReceived, traffic.PayloadReceived), PayloadSent: max(c.maximum.PayloadSent, traffic.PayloadSent),
+		ControlReceived: max(c.maximum.ControlReceived, traffic.ControlReceived), ControlSent: max(c.maximum.ControlSent, traffic.ControlSent),
+	}
+	return c.maximum
 }
 
 // metricWriter emits values that are read from the node at each scrape. labels alternates names and values. No
@@ -51,7 +68,7 @@ func (m metricWriter) writeCounter(name, help string, value uint64, labels ...st
 }
 
 func (s *Server) collectMetrics(m metricWriter, status Status) {
-	config, traffic := s.node.GetConfig(), s.node.GetTraffic()
+	config, traffic := s.node.GetConfig(), s.traffic.observe(s.node.GetTraffic())
 	m.writeGauge("round", "The round in progress.", float64(status.Round))
 	m.writeGauge("decided_round", "The last round with a certified decision table.", float64(status.DecidedRound))
 	m.writeGauge("finalized_round", "The last round whose certified model the node holds.", float64(status.FinalizedRound))
@@ -97,6 +114,11 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	if record, err := s.node.GetRound(status.FinalizedRound); err == nil {
 		m.writeFlag("model_moved", "1 if the last finalized round moved the model.", explainUnmovedModel(s.node, record) == "")
 	}
+	if settled := findLastSettled(status.RecentRounds); settled != nil {
+		m.writeGauge("credit", "This lab's credit for the last finalized round in which it could publish.", float64(*settled.Credit))
+		m.writeGauge("reputation", "The share of its weight with which this lab counted in that round.", *settled.Reputation)
+	}
+	m.writeFlag("inactive", "1 if this lab is inactive until its next accepted update.", status.Activity == certificate.Inactive)
 	s.collectTimeline(m, status.Full)
 	s.collectLosses(m)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -58,4 +59,12 @@ func TestModelMovedMetricFollowsPause(t *testing.T) {
 		waitForDocument(t, w.Labs[4], "/metrics", "jinhollow_decided_round 2\n", "jinhollow_model_moved 1\n")
 		waitForDocument(t, w.Labs[4], "/metrics", "jinhollow_decided_round 3\n", "jinhollow_model_moved 0\n")
 	})
+}
+
+func TestTrafficCountersNeverDecrease(t *testing.T) {
+	var counters trafficCounters
+	counters.observe(node.Traffic{ControlSent: 9, ControlReceived: 8})
+	if actual, expected := counters.observe(node.Traffic{PayloadSent: 100, ControlReceived: 9}), (node.Traffic{PayloadSent: 100, ControlSent: 9, ControlReceived: 9}); actual != expected {
+		t.Errorf("the counters are %+v, expected %+v", actual, expected)
+	}
 }

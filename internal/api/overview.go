@@ -40,7 +40,10 @@ type overview struct {
 	IsPaused      bool                        `json:"is_paused"`               // in Round
 	VotingOnly    []genesis.Participant       `json:"voting_only"`             // the members with weight 0 in Round
 	Contributions []model.Contribution        `json:"contributions,omitempty"` // of Round, while the node keeps its aggregate
-	// Notes holds what its standing after Round costs a lab, and why.
+	// Unpaid and Joining list the labs whose accepted update earned no credit in Round, or did not enter its aggregate.
+	Unpaid  []genesis.Participant `json:"unpaid,omitempty"`
+	Joining []genesis.Participant `json:"joining,omitempty"`
+	// Notes holds the ledger's notes of Round.
 	Notes map[genesis.Participant]string `json:"notes,omitempty"`
 	// Effect is a sentence if the updates of Round are not in the latest model.
 	Effect string          `json:"effect,omitempty"`
@@ -78,14 +81,14 @@ type evidenceEntry struct {
 
 // getOverview takes the query parameter round, which defaults to the last decided one, and lab, which defaults to the own.
 func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
-	config := s.node.GetConfig()
+	current := s.node.GetRoundContext()
+	config := current.Config
 	result := overview{
 		Status: s.buildStatus(r.Context()), NetworkName: config.Name, Period: s.node.GetStatus().Period.Seconds(),
-		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.GetTraffic()),
+		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.traffic.observe(s.node.GetTraffic())),
 	}
-	activity := result.Status.activity
 	for participant, member := range config.Members {
-		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, describeActivity(member, activity.Get(genesis.Participant(participant)))})
+		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, describeActivity(member, genesis.Participant(participant), current)})
 	}
 	for _, timeline := range s.node.GetTimelines() {
 		result.Timelines = append(result.Timelines, summarizeTimeline(timeline))
@@ -113,9 +116,10 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	}
 	if record, err := s.node.GetRound(result.Round); err == nil {
 		config = record.Config
-		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
+		result.Decisions, result.IsPaused = listDecisions(record), ledger.IsPausedRound(config, record.Decision.Table)
 		result.Contributions, _ = s.node.ListContributions(result.Round)
-		result.Effect, result.Notes = s.describeEffect(record), describeStandings(record.Model)
+		result.Effect = s.describeEffect(record)
+		result.addLedgerEntries(record)
 	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err
 	}
@@ -133,25 +137,30 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, result)
 }
 
-func describeActivity(member genesis.Member, activity certificate.LabActivity) string {
+func describeActivity(member genesis.Member, participant genesis.Participant, round certificate.RoundContext) string {
 	switch {
 	case member.Removed:
 		return "removed"
+	case round.Bans.IsBanned(participant, round.Round):
+		return "banned"
 	case member.GetWeight() == 0:
 		return "voter"
 	}
-	return string(activity.State())
+	return string(round.Activity.Get(participant).State())
 }
 
-func describeStandings(certified *certificate.Model) map[genesis.Participant]string {
-	if certified == nil {
-		return nil
+func (o *overview) addLedgerEntries(record node.RoundRecord) {
+	o.Notes = map[genesis.Participant]string{}
+	for _, entry := range listLedgerEntries(record) {
+		if entry.Note != "" {
+			o.Notes[entry.Participant] = entry.Note
+		}
+		if entry.Reason == "" && entry.Credit == 0 {
+			o.Unpaid = append(o.Unpaid, entry.Participant)
+		} else if entry.Reason == "" && record.Decision.Statement.Activity.Get(entry.Participant).IsJoining {
+			o.Joining = append(o.Joining, entry.Participant)
+		}
 	}
-	notes := map[genesis.Participant]string{}
-	for _, standing := range certified.Statement.Standings.List() {
-		notes[standing.Participant] = ledger.DescribeStanding(standing)
-	}
-	return notes
 }
 
 func listDecisions(record node.RoundRecord) []certificate.DecisionEntry {

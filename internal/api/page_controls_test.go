@@ -50,7 +50,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		o.History = append(o.History, historyEntry{RoundLoss: RoundLoss{Round: round}, roundTimes: roundTimes{SyncSeconds: new(2.0)}})
 	}
 	o.History[97].SyncSeconds = new(900.0)
-	o.Status.RecentRounds = []RecentRound{{Round: 99, Outcome: "accept"}, {Round: 100, Outcome: "exclude", Reason: "rejected"}}
+	o.Status.RecentRounds = []RecentRound{{Round: 99, Lab: 1, Outcome: "accept"}, {Round: 100, Lab: 1, Outcome: "exclude", Reason: "rejected"}}
 
 	mux := http.NewServeMux()
 	mux.Handle("/", NewServer(nil, Tokens{Vote: testToken}))

@@ -79,13 +79,18 @@ func TestPageOfALightNodeShowsTheWholeRun(t *testing.T) {
 		waitForCells("#run-rows [data-participant='1'] td", "1|lab-1|active|3 of 3|8.000|6.0 k|100%|6")
 		waitForCells("#run-rows [data-participant='4'] td", "4|lab-4|inactive|2 of 3|12.00 in round 2|10.0 k|100%|2")
 		waitForCells("#run-rows [data-participant='5'] td", "5|lab-5|active|0 of 3|–|–|100%|0")
-		waitForCells("#run-rows [data-participant='6'] td", "6|added|joining|0 of 0|–|–|100%|0")
+		waitForCells("#run-rows [data-participant='6'] td", "6|added|joining|0 of 0|–|–|–|0")
 		waitForCells("#run-title, #run-totals", "Whole run|5 active labs · tokens (unverified) 40.0 k · credit 17")
 		b.clickElement("#run-rows [data-participant='4']")
+		b.locateOnScreen("#explanation")
 		waitForCells("#run-chart .legend > span", "median in round 3: 9.000|#4 in round 2: 12.00")
 		b.waitUntil(`($("#run-order").focus(), true)`)
 		b.pressKeys("most t")
 		waitForCells("#run-rows td:first-child", "3|4|2|1|0|5|6|7")
 		b.saveScreenshot("run")
+		for _, width := range []int{320, 390, 700, 768, 1024, 1180} {
+			b.setViewport(width, 800)
+			b.waitUntil(`innerWidth === %d && $$("#run .scroll, #run td.amount").every((element) => element.scrollWidth <= element.clientWidth)`, width)
+		}
 	})
 }

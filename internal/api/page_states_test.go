@@ -105,7 +105,8 @@ func recordRollbackWhilePaused(r stateRecorder) {
 	r.proposeChange(r.Labs[:3], r.buildRollback(1))
 	r.WaitForRound(20)
 	r.recordState("rollback in long pause", r.Labs[0], 0, "rolled the model back to round 1.",
-		"#summary", "to round 1", "#own-updates", "3: undone2: undone1: accepted", "#effect", "the run was paused")
+		"#summary", "to round 1", "#own-updates", "3: undone2: undone1: accepted", "#effect", "the run was paused",
+		"#run-rows", "0lab-0active3 of 3")
 	r.recordState("pause", r.Labs[4], 0, "The labs have paused the run")
 }
 
@@ -119,10 +120,42 @@ func recordBan(r stateRecorder) {
 	}
 	r.Labs[0].MustPublish(1)
 	r.WaitForRound(1)
-	r.recordState("ban", r.Labs[4], 1, "This lab is banned through round 5", "#explanation", "bans it for 4 rounds, through round 5")
+	r.recordState("ban", r.Labs[4], 1, "This lab is banned through round 5", "#explanation", "bans it for 4 rounds, through round 5",
+		"#run-rows", "4lab-4banned", "#run-totals", "4 active labs")
 	r.recordState("unmoved model", r.Labs[0], 1, "Round 1 did not move the model: it accepted 1 of the 3 updates required",
 		"#own-updates", "1: not applied", "#effect", "did not move the model", "#explanation", "did not move the model")
 	r.recordState("exclusion", r.Labs[1], 1, "This lab was excluded as missing in round 1")
+}
+
+func recordUnpaidLab(r stateRecorder) {
+	r.StartAll()
+	for round := uint64(1); round <= 5; round++ {
+		publishScoredUpdates(r.T, r.Network, round)
+		r.WaitForRound(round)
+	}
+	r.recordState("unpaid", r.Labs[4], 5, "Round 5 accepted this lab's update without credit", "#own-updates", "5: unpaid", "#outcomes", "4 accepted1 unpaid", "title", "(!)")
+}
+
+func recordInactiveAndJoiningLabs(r stateRecorder) {
+	r.StartAll()
+	r.RunRound(1)
+	nodetest.Must(r.Labs[4].SendDeparture(r.Context))
+	joiner := r.AddLab()
+	added := []genesis.Member{{Name: "joiner", PublicKey: joiner.Key.Public()}, {Name: "absent", PublicKey: testnetwork.NewKey(99).Public(), Resources: genesis.Resources{Weight: new(20)}}}
+	r.proposeChange(r.Labs[:3], genesis.Amendment{Add: added})
+	joiner.Start()
+	time.Sleep(time.Second)
+	for round := uint64(2); round <= 4; round++ {
+		for _, lab := range r.Labs {
+			if lab != r.Labs[4] && (lab != joiner || round == 4) {
+				lab.MustPublish(round)
+			}
+		}
+		r.WaitUntil("the round is finalized", func() bool { return r.Labs[0].GetStatus().FinalizedRound >= round })
+	}
+	r.WaitForRound(4)
+	r.recordState("inactive", r.Labs[4], 4, "This lab is inactive until its next accepted update", "#identity", ", inactive", "#summary", "Own credit1")
+	r.recordState("joining lab's update", joiner, 4, "are joining, including this one", "#own-updates", "4: not applied", "#outcomes", "4 accepted1 joining", "#lab-rows", "without entering the model")
 }
 
 func recordClipping(r stateRecorder) {
@@ -183,7 +216,7 @@ func recordMembershipChanges(r stateRecorder) {
 	}
 	time.Sleep(time.Minute)
 	r.Labs[6].Start()
-	r.recordState("removed while offline", r.Labs[6], 0, "The network refuses this node's key")
+	r.recordState("removed while offline", r.Labs[6], 0, "The network refuses this node's key", "#summary", "Phasekey refused", "#run-title", "as far as this node knows")
 }
 
 func recordJoiningWithoutPeers(r stateRecorder) {
@@ -208,7 +241,7 @@ func recordWeightChange(r stateRecorder) {
 	r.recordState("missing before weight 0", r.Labs[0], 1, "", "#outcomes", "4 accepted1 missing")
 	r.recordState("undecided with weight 0", r.Labs[0], 3, "", "#outcomes", "1 only voting4 undecided")
 	r.WaitForRound(3)
-	r.recordState("weight 0", r.Labs[0], 3, "", "#outcomes", "1 only voting4 missing")
+	r.recordState("weight 0", r.Labs[0], 3, "", "#outcomes", "1 only voting4 missing", "#summary", "round 30 of 4", "#run-rows", "4lab-4only voting1 of 2")
 }
 
 func recordEarlyClose(r stateRecorder) {
@@ -282,6 +315,11 @@ func recordUpgrade(r stateRecorder) {
 		lab.Start()
 	}
 	r.recordState("upgrade vote", r.Labs[0], 0, fmt.Sprint("until it votes for protocol version ", genesis.ProtocolVersion))
+	r.WaitForRound(1)
+	if state := r.recordState("round before the upgrade vote", r.Labs[0], 1, "", "#effect", "waits for its vote", "#lab-rows", "The run was paused"); len(state.Status.RecentRounds) > 0 {
+		r.T.Errorf("the recent rounds are %+v, expected none in which the lab could publish", state.Status.RecentRounds)
+	}
+	waitForDocument(r.T, r.Labs[0], "/v1/rounds/1/origins/0/explanation", `"advice":""`, "): no lab published")
 	connection := nodetest.Must(r.Labs[4].BuildOptions().Dial(r.Context, 0, r.Config.Members[0].Address))
 	defer connection.Close()
 	protocol := fmt.Sprintf("jinhollow/2/%s", r.Config.NetworkID)
@@ -302,6 +340,8 @@ func TestPageShowsEveryAlertOfRealNodes(t *testing.T) {
 		{"rollback while running", recordRollbackWhileRunning, 5, genesis.ProtocolVersion},
 		{"rollback while paused", recordRollbackWhilePaused, 5, genesis.ProtocolVersion},
 		{"ban", recordBan, 5, genesis.ProtocolVersion},
+		{"unpaid", recordUnpaidLab, 5, genesis.ProtocolVersion},
+		{"inactive and joining", recordInactiveAndJoiningLabs, 5, genesis.ProtocolVersion},
 		{"clipping", recordClipping, 5, genesis.ProtocolVersion},
 		{"outage", recordOutage, 4, genesis.ProtocolVersion},
 		{"restart", recordRestart, 4, genesis.ProtocolVersion},

@@ -45,9 +45,35 @@ type RecentRound struct {
 	ClipFactor float64 `json:"clip_factor,omitempty"`
 	// ClipWarning says why ClipFactor is below minClipFactor, if it is.
 	ClipWarning string `json:"clip_warning,omitempty"`
+	// Credit, Reputation and Note are those of the ledger. The first two are nil until the model is certified.
+	Credit     *uint64  `json:"credit,omitempty"`
+	Reputation *float64 `json:"reputation,omitempty"`
+	Note       string   `json:"note,omitempty"`
+	// IsJoining says that the lab did not count in the round's aggregate.
+	IsJoining bool `json:"joining,omitempty"`
+	// Lab is the lab's participant number in Round. A lab that was removed and added again has had two.
+	Lab genesis.Participant `json:"lab"`
+}
 
-	// participant is the lab's number in Round. A lab that was removed and added again has had two.
-	participant genesis.Participant
+// IsUnpaid reports whether the round has accepted the update without credit.
+func (r RecentRound) IsUnpaid() bool { return r.Reason == "" && r.Credit != nil && *r.Credit == 0 }
+
+// findLastSettled returns the last of rounds whose credit is final, or nil.
+func findLastSettled(rounds []RecentRound) *RecentRound {
+	for _, round := range slices.Backward(rounds) {
+		if round.Credit != nil {
+			return &round
+		}
+	}
+	return nil
+}
+
+// listLedgerEntries returns nil until the credit of the round is final.
+func listLedgerEntries(record node.RoundRecord) []ledger.Entry {
+	if !ledger.IsCreditFinal(record.Config, record.Model != nil) {
+		return nil
+	}
+	return ledger.ListEntries(record.Config, certificate.NewRoundDocument(record.Config, nil, record.Decision, record.Model))
 }
 
 // recentRoundCache reads the archive only when the node has advanced, and on its own goroutine, so that a status
@@ -154,14 +180,22 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 			continue
 		}
 		table, activity := record.Decision.Table, record.Decision.Statement.Activity
+		if ledger.IsPausedRound(record.Config, table) {
+			continue
+		}
 		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(n, record)
 		isComplete = isComplete && !strings.Contains(reason, unknownOutcomeText)
 		rounds = append(rounds, RecentRound{
-			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
+			Lab: *participant, IsJoining: activity.Get(*participant).IsJoining, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config, activity),
 			RejectedCount: table.Count(certificate.Rejected),
 			ModelMoved:    reason == "" && record.Model != nil, UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
+		for _, paid := range listLedgerEntries(record) {
+			if last := &rounds[len(rounds)-1]; paid.Participant == *participant {
+				last.Credit, last.Reputation, last.Note = new(paid.Credit), new(paid.Reputation), paid.Note
+			}
+		}
 		if round == status.FinalizedRound {
 			contributions, _ := n.ListContributions(round) // A node that has loaded a checkpoint lacks the aggregate.
 			for _, contribution := range contributions {
@@ -186,6 +220,8 @@ func explainUnmovedModel(n *node.Node, record node.RoundRecord) string {
 		return describeRollback(n.GetLedgerHistory(), record.Decision.Statement.Round, next.Rollback)
 	case config.Settings.State == genesis.Paused:
 		return "the run was paused"
+	case ledger.IsPausedRound(config, table):
+		return "no lab published, as while the network waits for its vote on a new protocol version"
 	case !movesModel && acceptedCount < requiredCount:
 		return fmt.Sprintf("it accepted %d of the %d updates required", acceptedCount, requiredCount)
 	case !movesModel && acceptedWeight >= requiredWeight:

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
 )
@@ -36,7 +35,11 @@ func (s *Server) summarizeRun(finalizedRound uint64, chartedLab genesis.Particip
 		if err != nil || record.Model == nil {
 			break
 		}
-		summary.AddRound(ledger.ListEntries(record.Config, certificate.NewRoundDocument(record.Config, nil, record.Decision, record.Model)))
+		// A lab misses only the rounds in which it could publish.
+		isPaused := ledger.IsPausedRound(record.Config, record.Decision.Table)
+		summary.AddRound(slices.DeleteFunc(listLedgerEntries(record), func(entry ledger.Entry) bool {
+			return entry.Reason != "" && (isPaused || record.Config.Weight(entry.Participant) == 0)
+		}))
 	}
 	return runOverview{summary.LastRound, slices.Clone(summary.Labs), chartedLab, summary.ListLosses(chartedLab)}
 }

@@ -74,6 +74,9 @@ func TestStandingIsCertifiedShownAndKept(t *testing.T) {
 		waitForDocument(t, w.Labs[4], "/v1/rounds/5/contributions", `"reputation":0.`, `"effect":-`)
 		waitForDocument(t, w.Labs[4], "/v1/rounds/5/sample", `"tensors":[{"name":"weight","ranges":[[0,4096]]}]`)
 		waitForDocument(t, w.Labs[4], "/page/overview", cause)
+		waitForDocument(t, w.Labs[4], "/v1/status", "accepted this lab's update without credit", `"credit":0,"reputation":0.`)
+		waitForDocument(t, w.Labs[4], "/metrics", "jinhollow_credit 0", "jinhollow_reputation 0.")
+		waitForDocument(t, w.Labs[0], "/metrics", "jinhollow_credit 1", "jinhollow_reputation 1", "jinhollow_alerts 0")
 		for expected, values := range map[string][]float32{
 			"expected 32768 for two gradients": make([]float32, 4096), "exceeds 32768 bytes": make([]float32, 8193),
 			"expected a finite value": slices.Repeat([]float32{float32(math.Inf(1))}, 8192),

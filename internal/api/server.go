@@ -65,6 +65,7 @@ type Server struct {
 	keyRefusal   keyRefusal
 	stepCounter  ledger.StepCounter
 	runSummary   runSummary
+	traffic      trafficCounters
 }
 
 // NewServer returns the API of n. It accepts requests that carry one of tokens.

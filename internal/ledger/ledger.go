@@ -3,6 +3,8 @@
 package ledger
 
 import (
+	"strings"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/signing"
@@ -10,6 +12,9 @@ import (
 
 // JoiningNote describes an accepted update of a joining lab.
 const JoiningNote = "The lab was joining, so its update earned credit without entering the model."
+
+// RepeatNote describes an accepted update that its header marks as a repeat.
+const RepeatNote = "The update repeats one that an earlier round has accepted, so it earned no credit."
 
 // Entry is one lab's credit for one round.
 type Entry struct {
@@ -49,6 +54,9 @@ func ListEntries(config *genesis.Config, document certificate.RoundDocument) []E
 		}
 		if value.Kind == certificate.Accept && document.Activity.Get(decision.Participant).IsJoining {
 			entries[index].Reputation, entries[index].Note = 0, JoiningNote
+		}
+		if value.IsRepeat {
+			entries[index].Note = strings.TrimSpace(RepeatNote + " " + DescribeStanding(standing))
 		}
 	}
 	return entries

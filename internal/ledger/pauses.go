@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
@@ -25,4 +26,10 @@ func (h History) ListPauses(lastRound uint64, config *genesis.Config) (pauses []
 		lastRound = config.FirstRound - 1
 		config = h.GetConfig(lastRound)
 	}
+}
+
+// IsPausedRound reports whether the round of table accepted no updates by design. Under an earlier protocol version only an empty
+// table shows that the nodes were waiting for the vote on the upgrade.
+func IsPausedRound(config *genesis.Config, table certificate.Table) bool {
+	return config.Settings.State == genesis.Paused || config.NeedsUpgrade() && table.Count(certificate.Accept)+table.Count(certificate.Rejected) == 0
 }

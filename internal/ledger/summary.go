@@ -50,7 +50,7 @@ func (s *Summary) AddRound(entries []Entry) {
 	var losses, reported []float64
 	for _, entry := range entries {
 		for len(s.Labs) <= int(entry.Participant) {
-			s.Labs = append(s.Labs, LabSummary{Total: Total{Participant: genesis.Participant(len(s.Labs))}})
+			s.Labs = append(s.Labs, LabSummary{Total: Total{Participant: genesis.Participant(len(s.Labs))}, Reputation: 1})
 		}
 		lab := &s.Labs[entry.Participant]
 		lab.Total, lab.Reputation = lab.addEntry(entry), entry.Reputation

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -133,11 +134,11 @@ func (c *ConfigFile) Marshal() ([]byte, error) {
 	return toml.Marshal(c)
 }
 
-// NewLogger returns a logger to standard error with the configured level and format.
-func (c *ConfigFile) NewLogger() *slog.Logger {
+// NewLogger returns a logger to output with the configured level and format.
+func (c *ConfigFile) NewLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
@@ -57,7 +58,8 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 		return explain.Report{}, fmt.Errorf("participant %d is %w: round %d has participants 0 to %d",
 			participant, ErrNotFound, round, len(input.Config.Members)-1)
 	}
-	if err == nil {
+	if input.IsPaused = !input.Config.AcceptsUpdates(); err == nil {
+		input.IsPaused = ledger.IsPausedRound(decided.Config, decided.Decision.Table)
 		input.Value, input.Ban = &decided.Decision.Table[participant], n.getBan(participant)
 		input.IsJoining = decided.Decision.Statement.Activity.Get(participant).IsJoining
 	}

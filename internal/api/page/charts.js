@@ -92,7 +92,7 @@ export const listPoints = (entries, key) => new Map(entries.filter((entry) => en
 
 // A light node does not see when other labs publish, so it cannot measure the sync time.
 export const getSyncMeasure = ({ full }) => (full
-  ? { key: "sync_seconds", title: "Sync time", label: "last publish to model" }
+  ? { key: "sync_seconds", title: "Sync time", label: "last publish or deadline to model" }
   : { key: "publish_to_model_seconds", title: "Own publish to model", label: "with the wait for other labs" });
 
 export function renderCharts({ history, status }) {

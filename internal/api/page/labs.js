@@ -7,11 +7,13 @@ const OUTCOMES = {
   equivocation: { label: "equivocation", reason: "Signed two conflicting messages" },
   rejected: { label: "rejected", reason: "Too few approvals or endorsements" },
   banned: { label: "banned", reason: "Equivocated in an earlier round" },
+  unpaid: { label: "unpaid", reason: "" },
   missing: { label: "missing", reason: "No update arrived in time" },
   pending: { label: "undecided", reason: "No header seen" },
   unknown: { label: "undecided", reason: "A light node sees other labs only in the decision" },
   voter: { label: "only voting", reason: "The member has weight 0" },
   received: { label: "published", reason: "Header seen; not decided yet" },
+  joining: { label: "joining", reason: "" },
   accept: { label: "accepted", reason: "" },
 };
 
@@ -27,8 +29,10 @@ export function listLabs(overview) {
   if (overview.decisions) {
     const describeReason = (reason) => (reason === "missing" && overview.is_paused ? "The run was paused" : OUTCOMES[reason].reason);
     const contributions = new Map(overview.contributions?.map((entry) => [entry.participant, describeContribution(entry)]));
+    const [unpaid, joining] = [new Set(overview.unpaid), new Set(overview.joining)];
+    const classifyAccept = (participant) => (unpaid.has(participant) ? "unpaid" : joining.has(participant) ? "joining" : "accept");
     return overview.decisions.map(({ participant, reason, payload_hash: hash }) => {
-      const outcome = reason === "missing" && votingOnly.has(participant) ? "voter" : reason ?? "accept";
+      const outcome = reason === "missing" && votingOnly.has(participant) ? "voter" : reason ?? classifyAccept(participant);
       const description = reason ? describeReason(outcome) : contributions.get(participant) ?? `Payload ${hash.slice(0, 16)}`;
       return { participant, outcome, reason: [description, overview.notes?.[participant]].filter(Boolean).join(". ") };
     });
@@ -45,7 +49,7 @@ export function listLabs(overview) {
 
 export function createSearchFilter(overview) {
   const query = getElement("search").value.trim().toLowerCase();
-  return ({ participant }) => getName(overview, participant).toLowerCase().includes(query) || String(participant) === query;
+  return ({ participant }) => getName(overview, participant).toLowerCase().includes(query) || String(participant) === query.replace(/^#/, "");
 }
 
 // refusals maps a rejected lab to the most common reason that full nodes signed.

@@ -131,7 +131,7 @@ async function pollNode() {
   } catch (error) {
     if (controller.signal.aborted) return;
     if (error.status === 401) return showLogin(["The node refused the token."]);
-    showStale(error.message);
+    showStale({ TypeError: "the connection has failed", TimeoutError: "the request has timed out" }[error.name] ?? error.message);
   }
   stopStaleTimer();
   pollTimer = setTimeout(pollNode, document.hidden ? HIDDEN_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
@@ -154,12 +154,15 @@ function selectRound(round) {
   pollNode();
 }
 
-function selectTarget({ target }) {
+function selectTarget({ target, detail: clickCount }) {
   const { round, participant } = target.closest("[data-round], [data-participant]")?.dataset ?? {};
   if (!round && !participant) return;
   if (participant) selectedLab = !round && selectedLab === Number(participant) ? null : Number(participant);
   selectRound(round ? Number(round) : selectedRound);
-  if (round && participant) getElement("explanation").scrollIntoView({ block: "nearest" });
+  // A key press in the timeline leaves the focused round in view.
+  if (participant ? selectedLab !== null : clickCount > 0) {
+    getElement(selectedLab === null ? "lab-grid" : "explanation").scrollIntoView({ block: "nearest" });
+  }
 }
 
 getElement("login").addEventListener("submit", (event) => {

@@ -5,7 +5,7 @@ import { createElement, createName, createSwatch, formatQuantity, getElement, ge
 import { createSearchFilter } from "./labs.js";
 
 // In the order of sorting. Each key is a colour class.
-const ACTIVITIES = { inactive: "inactive", joining: "joining", active: "active", voter: "only voting", removed: "removed" };
+const ACTIVITIES = { banned: "banned", inactive: "inactive", joining: "joining", active: "active", voter: "only voting", removed: "removed" };
 // The value by which each option sorts, in ascending order.
 const SORT_KEYS = {
   participant: (lab) => lab.participant,
@@ -33,7 +33,7 @@ function createRow(overview, lab, selectedLab) {
     Accepted: `${lab.accepted_count} of ${lab.round_count}`,
     "Unverified loss": lab.training_loss ? formatLoss(lab.training_loss) + lossRound : "–",
     "Unverified tokens": formatTokens(lab.tokens),
-    Reputation: `${Math.floor(100 * lab.reputation)}%`,
+    Reputation: lab.activity === "joining" ? "–" : `${Math.floor(100 * lab.reputation)}%`,
     Credit: lab.credit,
   };
   const identity = { "data-participant": lab.participant, "data-item": lab.participant };
@@ -48,12 +48,14 @@ export function renderRun(overview, selectedLab) {
   const { run, status } = overview;
   const labs = listRunLabs(overview);
   const isPartial = run.last_round < status.finalized_round;
-  getElement("run-title").textContent = isPartial ? `Rounds 1 to ${run.last_round} of ${status.finalized_round}` : "Whole run";
+  const title = status.key_refused ? `Rounds 1 to ${run.last_round}, as far as this node knows` : "Whole run";
+  getElement("run-title").textContent = isPartial ? `Rounds 1 to ${run.last_round} of ${status.finalized_round}` : title;
   const activeCount = labs.filter(({ activity }) => activity === "active").length;
-  getElement("run-totals").textContent =
-    `${activeCount} active labs · tokens (unverified) ${formatTokens(sumValues(labs, "tokens"))} · credit ${sumValues(labs, "credit")}`;
   const getSortKey = SORT_KEYS[getElement("run-order").value];
   const shownLabs = labs.filter(createSearchFilter(overview)).sort((first, second) => getSortKey(first) - getSortKey(second));
+  getElement("run-totals").textContent =
+    `${activeCount} active labs · tokens (unverified) ${formatTokens(sumValues(labs, "tokens"))} · credit ${sumValues(labs, "credit")}` +
+    (shownLabs.length < labs.length ? ` · ${shownLabs.length} of ${labs.length} match the search` : "");
   replaceRows("run-rows", shownLabs.map((lab) => createRow(overview, lab, selectedLab)), "No lab matches.");
   renderLineChart("run-chart", [
     { className: "median", label: "median", points: listLosses(run, "median") },

@@ -14,7 +14,7 @@ function describeDeadline({ phase, seconds_to_deadline: seconds }) {
   return seconds > 0 ? `in ${Math.ceil(seconds)} s` : "passed";
 }
 
-const describePhase = ({ phase }) => phase.replaceAll("_", " ");
+const describePhase = ({ phase, key_refused: isKeyRefused }) => (isKeyRefused ? "key refused" : phase.replaceAll("_", " "));
 
 // After the end of the run, status.round is a round that never opens.
 function describeProgress(status) {
@@ -36,22 +36,24 @@ export function formatTitle(status) {
 }
 
 function describeIdentity(overview) {
-  const { membership, full, participant, weight, total_weight: totalWeight } = overview.status;
+  const { membership, full, participant, weight, total_weight: totalWeight, activity, key_refused: isKeyRefused } = overview.status;
   if (membership === "joining") return ["not in the roster yet"];
   const role = { removed: "removed lab", replaced: "former key of lab" }[membership] ?? `${full ? "full" : "light"} node`;
-  const weightText = membership === "member" ? `, weight ${weight} of ${totalWeight}` : "";
+  const activityText = ["inactive", "joining"].includes(activity) ? `, ${activity}` : "";
+  const weightText = membership === "member" && !isKeyRefused ? `, weight ${weight} of ${totalWeight}${activityText}` : "";
   return [`${role} #${participant}, `, createName(getName(overview, participant)), weightText];
 }
 
-function describeOwnRound({ reason, undone: isUndone, unmoved_reason: unmovedReason }) {
-  if (reason || !(isUndone || unmovedReason)) return [reason ?? "accept", getOutcomeLabel(reason ?? "accept")];
+function describeOwnRound({ reason, undone: isUndone, unmoved_reason: unmovedReason, credit, joining: isJoining }) {
+  if (!reason && credit === 0) return ["unpaid", getOutcomeLabel("unpaid")];
+  if (reason || !(isUndone || unmovedReason || isJoining)) return [reason ?? "accept", getOutcomeLabel(reason ?? "accept")];
   return ["unapplied", isUndone ? "undone" : "not applied"];
 }
 
-function renderOwnUpdates({ recent_rounds: rounds, participant, membership, weight }) {
+function renderOwnUpdates({ recent_rounds: rounds, membership, weight }) {
   const buttons = rounds.toReversed().map((entry) => {
     const [className, label] = describeOwnRound(entry);
-    const identity = { "data-item": entry.number, "data-round": entry.number, "data-participant": participant };
+    const identity = { "data-item": entry.number, "data-round": entry.number, "data-participant": entry.lab };
     return createElement("button", identity, createSwatch(className), `${entry.number}: ${label}`);
   });
   const note = membership === "member" && weight === 0 ? "This member only votes." : "No round with this lab is decided yet.";
@@ -62,14 +64,18 @@ export function renderSummary(overview) {
   const { status } = overview;
   const acceptedCount = overview.decisions?.filter(({ outcome }) => outcome === "accept").length;
   const measure = getSyncMeasure(status);
-  const syncSeconds = overview.history.findLast((entry) => entry[measure.key] != null)?.[measure.key];
+  const timed = overview.history.findLast((entry) => entry[measure.key] != null);
+  const timedRound = timed?.round < status.finalized_round ? ` in round ${timed.round}` : "";
+  const trainingCount = listLabs(overview).filter(({ outcome }) => outcome !== "voter").length;
   const values = {
     ...describeProgress(status),
-    [`Accepted in round ${overview.round}`]: overview.decisions ? `${acceptedCount} of ${listLabs(overview).length}` : "–",
-    [measure.title]: syncSeconds == null ? "–" : formatSeconds(syncSeconds),
+    [`Accepted in round ${overview.round}`]: overview.decisions ? `${acceptedCount} of ${trainingCount}` : "–",
+    [measure.title + timedRound]: timed ? formatSeconds(timed[measure.key]) : "–",
     [`Model after round ${status.finalized_round}`]: status.model_hash.slice(0, 12),
   };
   const { last_rollback: rollback, proposals } = status;
+  const settled = status.recent_rounds.findLast(({ credit }) => credit !== undefined);
+  if (settled) values["Own credit"] = overview.run.labs?.[settled.lab]?.credit ?? "–";
   if (rollback) values[`Rollback in round ${rollback.agreed_round}`] = `to round ${rollback.target_round}`;
   if (proposals.pending_count > 0) values["Pending proposals"] = proposals.pending_count;
   // Peers tell a key that is not in the roster nothing about the network.

@@ -148,6 +148,15 @@ func (b *Book) encodeRecords() []byte {
 	b.mutex.Lock()
 	records := slices.AppendSeq(slices.Collect(maps.Values(b.records)), maps.Values(b.hints))
 	b.mutex.Unlock()
+	return encodeList(records)
+}
+
+// SaveHints writes a book in which Load finds hints, which need neither a sequence nor a signature.
+func SaveHints(fileSystem store.FS, hints []Record) error {
+	return store.WriteFileAtomic(fileSystem, FileName, encodeList(hints))
+}
+
+func encodeList(records []Record) []byte {
 	data := []byte(signing.Message(nil).Uint32(uint32(len(records))))
 	for _, record := range records {
 		data = record.Append(data)

@@ -66,3 +66,21 @@ func TestLongAddressIsNeitherAddedNorLoaded(t *testing.T) {
 		t.Errorf("Load returns %d records and error %v, expected 1 record", len(loaded.List()), err)
 	}
 }
+
+func TestSavedHintLastsUntilTheLabSignsARecord(t *testing.T) {
+	network, disk := testnetwork.New(4, 4), memoryfs.New()
+	record := Record{Participant: 1, RosterAddress: network.Config.Members[1].Address, Address: "moved:1"}
+	saveError := SaveHints(disk, []Record{record})
+	book, err := Load(disk, network.Config)
+	if saveError != nil || err != nil {
+		t.Fatal(saveError, err)
+	}
+	if address, found := book.FindHint(1, record.RosterAddress); !found || address != record.Address || len(book.List()) > 0 {
+		t.Errorf("the hint is %q and the records are %v, expected only the hint %q", address, book.List(), record.Address)
+	}
+	record.Sequence, record.Address = 1, "moved:2"
+	book.Add(record.Sign(network.Config.NetworkID, network.Keys[1]))
+	if address, found := book.FindHint(1, record.RosterAddress); found {
+		t.Errorf("the hint %q outlasts a record", address)
+	}
+}

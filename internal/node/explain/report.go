@@ -58,6 +58,8 @@ type Input struct {
 	Standing *certificate.Standing
 	// IsJoining says that the lab did not count in the round's aggregate.
 	IsJoining bool
+	// IsPaused is ledger.IsPausedRound, and for the open round says that Config accepts no updates.
+	IsPaused bool
 	// Ban is the participant's latest, which may be later than Round.
 	Ban certificate.Ban
 	// Record, which may be nil, came from the full node Source.
@@ -150,6 +152,8 @@ func describeOutcome(input Input) (outcome, advice string) {
 		return "the member has weight 0, so it only votes", ""
 	case input.Config.Settings.State == genesis.Paused && (input.Value == nil || input.Value.Kind == certificate.Missing):
 		return "the run was paused, so it accepted no updates", ""
+	case input.IsPaused && (input.Value == nil || input.Value.Kind == certificate.Missing):
+		return "no lab published, as while the network waits for its vote on a new protocol version", ""
 	case input.Value == nil && record != nil && !record.HasHeader:
 		return "not decided yet, and no header has arrived", ""
 	case input.Value == nil:

@@ -2,8 +2,10 @@ package blackbox
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -69,4 +71,26 @@ func TestNodeSurvivesTheExitOfItsLogReader(t *testing.T) {
 	}
 	// The node logs that it has stopped.
 	mustSucceed(t, errors.Join(log.Close(), command.Process.Signal(syscall.SIGINT), command.Wait()))
+}
+
+// See journal/bugs/bug-blocked-log-freezes-node.md.
+func TestNodeWithAFullLogPipeServesAndExits(t *testing.T) {
+	w, directory := newWorkload(t)
+	n := startNetwork(w, directory, 4, 0, "stripes=1", "round_period=1m")
+	n.processes[4].stopProcess(syscall.SIGKILL)
+	logReader, logWriter, err := os.Pipe()
+	mustSucceed(t, errors.Join(err, logWriter.SetWriteDeadline(time.Now().Add(time.Second))))
+	defer logReader.Close()
+	defer logWriter.Close()
+	if _, err := logWriter.Write(make([]byte, 1<<24)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("filling the pipe gives error %v, expected a timeout", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	// The trainer starts after the node's first log records, and its failure is the last output.
+	command := exec.CommandContext(ctx, binaryPath, "node", "-c", n.getPath(4, "node.toml"), "--", "false")
+	command.SysProcAttr, command.Stderr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, logWriter
+	if err := command.Run(); command.ProcessState.ExitCode() != 1 {
+		t.Errorf("the node ends with %v, expected exit code 1", err)
+	}
 }
