@@ -75,16 +75,17 @@ func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
 			w.RequireErrorIs(lab.Drain(ctx), expected)
 			return time.Since(start)
 		}
+		w.RunRound(1)
 		// One full node is too few to store an update.
 		for _, lab := range w.Labs[1:4] {
 			lab.Stop()
 		}
-		w.Labs[5].MustPublish(1)
-		w.Labs[6].MustPublish(1)
+		w.Labs[5].MustPublish(2)
+		w.Labs[6].MustPublish(2)
 		if duration := measureDrain(w.Context, w.Labs[4], nil); duration > 0 {
 			t.Errorf("Drain took %v without an update", duration)
 		}
-		if _, err := w.Labs[4].PublishVariant(1, 0); !errors.Is(err, node.ErrNotSigning) {
+		if _, err := w.Labs[4].PublishVariant(2, 0); !errors.Is(err, node.ErrNotSigning) {
 			t.Errorf("a draining node answers an update with %v, expected %v", err, node.ErrNotSigning)
 		}
 		secondSignal, cancel := context.WithTimeout(w.Context, time.Second)

@@ -82,7 +82,7 @@ func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
 	expectDeliveryFailure(t, 48000022, `round 1 loses the timely updates`)
 }
 
-// The full nodes' uplinks carry one aggregate per light node in 28 s.
+// The full nodes' uplinks carry one aggregate per light node in 38 s.
 func TestModelIsTimelyAboveTheUplinkFloor(t *testing.T) {
-	expectDeliveryFailure(t, 48000044, `held no model 1m0s after the deadline`)
+	expectDeliveryFailure(t, 48000069, `held no model 1m0s after the deadline`)
 }
