@@ -5,7 +5,8 @@ metadata:
   name: jinhollow
 data:
   node.toml: |
-    genesis_file = "genesis.toml"
+    # The file of a model with many tensors exceeds the 1 MiB of a Secret.
+    genesis_file = "/work/genesis.toml"
     key_file = "lab.key"
     data_directory = "data"
     api_token_file = "api.token"
@@ -27,9 +28,9 @@ spec:
       # A pre-emption does not count towards backoffLimit.
       - action: Ignore
         onPodConditions: [{type: DisruptionTarget, status: "True"}]
-      # The configuration is invalid, or another process runs with the key.
+      # Another process runs with the key. Exit code 2 is retried, because a container's first process also has it after a crash.
       - action: FailJob
-        onExitCodes: {containerName: lab, operator: In, values: [2, 3]}
+        onExitCodes: {containerName: lab, operator: In, values: [3]}
   template:
     spec:
       restartPolicy: Never

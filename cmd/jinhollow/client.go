@@ -2,11 +2,15 @@ package main
 
 import (
 	"cmp"
+	"crypto/x509"
+	"encoding/pem"
 	"net"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
@@ -69,12 +73,31 @@ func (f clientFlags) checkNotConfiguredFile(outputPath string) error {
 
 // getLocalAPIURL returns the URL at which a client on the node's host reaches the API.
 func getLocalAPIURL(config *node.ConfigFile) string {
-	address := config.APIAddress
-	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		address = net.JoinHostPort("127.0.0.1", port)
+	host, port, err := net.SplitHostPort(config.APIAddress)
+	if err != nil {
+		return "http://" + config.APIAddress // The request reports the error.
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
 	}
 	if config.APICertificateFile != "" {
-		return "https://" + address
+		return "https://" + net.JoinHostPort(selectCertifiedHost(config.APICertificateFile, host), port)
 	}
-	return "http://" + address
+	return "http://" + net.JoinHostPort(host, port)
+}
+
+// selectCertifiedHost returns a name of this host for which the certificate at path is valid, and prefers listenHost.
+func selectCertifiedHost(path, listenHost string) string {
+	content, _ := input.ReadFile(path, input.MaxTextBytes) // The client reports an invalid file.
+	block, _ := pem.Decode(content)
+	certificate, err := x509.ParseCertificate(cmp.Or(block, &pem.Block{}).Bytes)
+	if err != nil {
+		return listenHost
+	}
+	hosts := append([]string{listenHost, "localhost"}, certificate.DNSNames...)
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	index := slices.IndexFunc(hosts, func(host string) bool { return !strings.Contains(host, "*") && certificate.VerifyHostname(host) == nil })
+	return hosts[max(index, 0)]
 }

@@ -64,8 +64,15 @@ func (c *genesisCreateCommand) Run() error {
 		return inputError{err}
 	}
 	var settingsError error
-	options := model.ImportOptions{ProtocolVersion: file.Settings.ProtocolVersion, CountFragments: func(tensors []genesis.Tensor) (int, error) {
-		file.Settings, settingsError = chooseSettings(file.Members, tensors, overrides)
+	options := model.ImportOptions{ProtocolVersion: file.Settings.ProtocolVersion, CountFragments: func(tensors []genesis.Tensor, storedCount int) (int, error) {
+		// Only with its own fragments does a checkpoint keep its certified hash.
+		keepsCount := storedCount > 0 && file.Settings.FragmentCount == 0 && file.Settings.Has(genesis.RuleFragments)
+		if keepsCount {
+			overrides["fragment_count"] = storedCount
+		}
+		if file.Settings, settingsError = chooseSettings(file.Members, tensors, overrides); keepsCount && storedCount == 1 {
+			file.Settings.FragmentCount = 0 // The file omits the default.
+		}
 		return file.Settings.GetFragmentCount(), settingsError
 	}}
 	initial, err := c.loadInitialModel(options)
@@ -220,6 +227,9 @@ func printGenesis(output outputFlags, config *genesis.Config) error {
 	fmt.Fprintln(&text, needs)
 	if needs.minPeriod > 2*config.Settings.Period() { // The transfer is too long even if no node fails.
 		fmt.Fprintf(os.Stderr, "warning: round_period is %s, and updates may be late below %s\n", config.Settings.RoundPeriod, needs.minPeriod)
+	}
+	if needs.hasOversizedRow {
+		fmt.Fprintf(os.Stderr, "warning: a fragment has over %d parameters at any fragment_count, because a tensor is cut only along its first dimension\n", maxChosenFragmentParameters)
 	}
 	if needs.aggregateTime > timing.FinalityBound {
 		fmt.Fprintf(os.Stderr, "warning: the full nodes' declared capacities need %s to send the light nodes a round's aggregate, so models will be late at any round_period\n", needs.aggregateTime)

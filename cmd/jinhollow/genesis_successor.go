@@ -291,7 +291,7 @@ func (s successor) encodeGenesis(checkpointPath string, overrides map[string]any
 	}
 	defer files.Close()
 	options := model.ImportOptions{
-		ProtocolVersion: genesis.ProtocolVersion, CountFragments: func([]genesis.Tensor) (int, error) { return file.Settings.GetFragmentCount(), nil },
+		ProtocolVersion: genesis.ProtocolVersion, CountFragments: func([]genesis.Tensor, int) (int, error) { return file.Settings.GetFragmentCount(), nil },
 	}
 	imported, err := model.ImportInitialModel(showProgress(files.NewReader(), "read", 0), options)
 	if err != nil {

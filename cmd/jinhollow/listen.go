@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/jinhollow/jinhollow/internal/node"
 )
@@ -49,7 +50,15 @@ func listenForAPI(config *node.ConfigFile) (net.Listener, error) {
 		if err != nil {
 			return nil, inputErrorf("api_certificate_file and api_key_file: %w", err)
 		}
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}
+		var lastValid atomic.Pointer[tls.Certificate]
+		lastValid.Store(&certificate)
+		// A renewal replaces the two files one after the other.
+		tlsConfig = &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if renewed, err := tls.LoadX509KeyPair(config.APICertificateFile, config.APIKeyFile); err == nil {
+				lastValid.Store(&renewed)
+			}
+			return lastValid.Load(), nil
+		}}
 	}
 	listener, err := net.Listen("tcp", config.APIAddress)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -43,7 +44,11 @@ func (c *nodeCommand) Run() error {
 	}
 	firstSignal, secondSignal := newStopContexts(hasTrainer)
 	// A closed terminal, a log rotation or the exit of the log's reader must not stop the node.
-	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	// The trainer inherits an ignored signal, and its pipelines need SIGPIPE.
+	signal.Ignore(syscall.SIGHUP)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	// The runtime's own exit code is 2, which stands for an invalid configuration.
+	debug.SetTraceback("crash")
 	config, err := node.LoadConfigFile(c.Config)
 	if err != nil {
 		return inputError{err}

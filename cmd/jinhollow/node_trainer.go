@@ -27,10 +27,17 @@ func runTrainer(stopping, aborted context.Context, arguments []string, config *n
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	command.SysProcAttr = newTrainerAttributes()
-	err := command.Start()
+	err := adoptOrphans()
 	if err == nil {
+		err = command.Start()
+	}
+	if err == nil {
+		stopReaping := startReaping(command.Process.Pid)
 		defer context.AfterFunc(stopping, func() { _ = command.Process.Signal(syscall.SIGTERM) })()
 		err = command.Wait()
+		if stopReaping(); err != nil {
+			stopOrphans(aborted)
+		}
 	}
 	switch {
 	case err != nil:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -41,14 +42,40 @@ type sizing struct {
 	minPeriod time.Duration
 	// aggregateTime is what the declared capacities need to send every light node the aggregate.
 	aggregateTime time.Duration
+	// hasOversizedRow says that no fragment_count keeps the fragments below maxChosenFragmentParameters.
+	hasOversizedRow bool
 }
 
+// estimateSizing returns the larger needs of the fixed ring, with which a run starts, and of the ring after the warm-up.
 func estimateSizing(config *genesis.Config) sizing {
-	parameterCount := float64(config.Model.ParameterCount() / config.Settings.GetFragmentCount())
-	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1})
-	updateBytes := float64(availability.GetCodecLayout(config, 1).GetUpdateSize())
+	needs := estimateRingSizing(config, availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1}))
+	later := estimateRingSizing(config, availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 2 + config.Settings.HolderWarmupRounds}))
+	needs.fullDiskBytes, needs.roundBytes = max(needs.fullDiskBytes, later.fullDiskBytes), max(needs.roundBytes, later.roundBytes)
+	needs.linkMbit, needs.minPeriod = max(needs.linkMbit, later.linkMbit), max(needs.minPeriod, later.minPeriod)
+	needs.hasOversizedRow = slices.ContainsFunc(config.Model.Tensors, func(tensor genesis.Tensor) bool {
+		return tensor.ElementCount() > max(tensor.RowCount(), 1)*maxChosenFragmentParameters
+	})
+	return needs
+}
+
+// findBusiestRound returns a round whose fragment has the most traffic, and the parameters of the largest fragment.
+func findBusiestRound(config *genesis.Config) (round uint64, maxParameterCount int) {
+	maxUpdatedCount := -1
+	for index, fragment := range config.Fragments() {
+		if count := countUpdatedParameters(fragment.Tensors); count > maxUpdatedCount {
+			round, maxUpdatedCount = uint64(config.Settings.GetFragmentCount()+index), count
+		}
+		maxParameterCount = max(maxParameterCount, fragment.ParameterCount())
+	}
+	return round, maxParameterCount
+}
+
+func estimateRingSizing(config *genesis.Config, layout *availability.Layout) sizing {
+	round, maxParameterCount := findBusiestRound(config)
+	parameterCount := float64(maxParameterCount)
+	updateBytes := float64(availability.GetCodecLayout(config, round).GetUpdateSize())
 	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
-	aggregateBytes := float64(modelstore.GetAggregateSize(config, 1))
+	aggregateBytes := float64(modelstore.GetAggregateSize(config, round))
 	minCapacity, maxCapacity, totalCapacity := math.Inf(1), 0.0, 0.0
 	for _, participant := range config.FullNodes {
 		totalCapacity += config.CapacityMbit(participant)

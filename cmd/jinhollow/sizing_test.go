@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 func TestSizingFollowsTheModelAndTheLinks(t *testing.T) {
@@ -26,5 +27,33 @@ func TestSizingFollowsTheModelAndTheLinks(t *testing.T) {
 	slow, fast := estimate(8e9, 1000), estimate(8e9, 10_000)
 	if slow.minPeriod < 5*fast.minPeriod || fast.minPeriod.Seconds() < fast.roundBytes*8/1e10 || !math.IsInf(fast.linkMbit, 1) || fast.fullDiskBytes < 10*64e9 {
 		t.Errorf("8B parameters need\n%vat 1 Gbit/s, and\n%vat 10 Gbit/s", slow, fast)
+	}
+}
+
+func TestSizingCoversTheLargestFragment(t *testing.T) {
+	estimate := func(tensors ...genesis.Tensor) sizing {
+		return estimateSizing(testnetwork.New(4, 4, func(file *genesis.File) {
+			file.Model.Tensors, file.Settings.FragmentCount = tensors, 2
+			file.Model.SetInitialHashes(genesis.NewFragmentHashes(make([]signing.Hash, 2)...))
+		}).Config)
+	}
+	even := estimate(genesis.Tensor{Name: "large", Shape: []int{2, 1.5e9}})
+	uneven := estimate(genesis.Tensor{Name: "large", Shape: []int{1, 1.5e9}}, genesis.Tensor{Name: "small", Shape: []int{1000}})
+	if uneven.nodeMemoryBytes < even.nodeMemoryBytes || uneven.minPeriod < even.minPeriod || uneven.roundBytes < even.roundBytes {
+		t.Errorf("one large fragment needs\n%vexpected as much as two:\n%v", uneven, even)
+	}
+}
+
+func TestSizingCoversTheDrawnRing(t *testing.T) {
+	estimate := func(warmupRounds uint64) sizing {
+		return estimateSizing(testnetwork.New(600, 600, func(file *genesis.File) {
+			file.Model.Tensors, file.Settings.HolderWarmupRounds = []genesis.Tensor{{Name: "weight", Shape: []int{40e6}}}, warmupRounds
+			for index := range file.Members {
+				file.Members[index].CapacityMbit = []float64{300, 300, 1000, 1000, 1000, 10_000}[index%6]
+			}
+		}).Config)
+	}
+	if usual, drawn := estimate(48), estimate(0); usual.minPeriod < drawn.minPeriod || usual.linkMbit < drawn.linkMbit {
+		t.Errorf("the network needs\n%vexpected at least as much as after the warm-up:\n%v", usual, drawn)
 	}
 }

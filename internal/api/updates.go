@@ -18,7 +18,7 @@ func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
 	if err == nil {
 		return writeJSONWithStatus(w, http.StatusAccepted, result)
 	}
-	e, maxDrainBytes := getExchange(r), safetensors.GetMaxSize(s.node.GetGenesis().Model.ParameterCount())
+	e, maxDrainBytes := getExchange(r), safetensors.GetMaxSize(s.node.GetGenesis().Model.Tensors)
 	if e.readError != nil || r.ContentLength > maxDrainBytes {
 		return err
 	}
@@ -36,7 +36,7 @@ func (s *Server) publishBody(w http.ResponseWriter, r *http.Request) (PublishRes
 		return PublishResult{}, err
 	}
 	config := s.node.GetGenesis()
-	maxBodyBytes := safetensors.GetMaxSize(config.Fragment(round).ParameterCount())
+	maxBodyBytes := safetensors.GetMaxSize(config.Fragment(round).Tensors)
 	if r.ContentLength > maxBodyBytes {
 		return PublishResult{}, newError(http.StatusRequestEntityTooLarge, CodeTooLarge,
 			"the request body exceeds %d bytes%s", maxBodyBytes, node.ExplainFragment(config, round))

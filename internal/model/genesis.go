@@ -19,7 +19,7 @@ func (m ImportedModel) Describe(protocolVersion int, recipe []byte) (genesis.Mod
 func NewImportOptions(settings genesis.Settings) ImportOptions {
 	return ImportOptions{
 		ProtocolVersion: settings.ProtocolVersion,
-		CountFragments:  func([]genesis.Tensor) (int, error) { return settings.GetFragmentCount(), nil },
+		CountFragments:  func([]genesis.Tensor, int) (int, error) { return settings.GetFragmentCount(), nil },
 	}
 }
 

@@ -31,8 +31,9 @@ type ImportOptions struct {
 	ProtocolVersion int
 	// Tensors are those that safetensors must have. Nil selects the input's.
 	Tensors []genesis.Tensor
-	// CountFragments returns the fragment_count for the model's tensors. Nil keeps that of a checkpoint file, and selects 1 for safetensors.
-	CountFragments func([]genesis.Tensor) (int, error)
+	// CountFragments returns the fragment_count for the model's tensors. storedCount is that of a checkpoint file, or 0.
+	// Nil keeps it, and selects 1 for safetensors.
+	CountFragments func(tensors []genesis.Tensor, storedCount int) (int, error)
 	// Write, which may be nil, receives the checkpoints of the fragments. They are invalid if the import fails.
 	Write ChunkWriter
 
@@ -98,10 +99,10 @@ func checkPartition(tensors []genesis.Tensor, fragmentCount int) error {
 	return shape.CheckFragments(fragmentCount)
 }
 
-func (o ImportOptions) partitionModel(tensors []genesis.Tensor, defaultCount int) (_ []genesis.Fragment, err error) {
-	count := defaultCount
+func (o ImportOptions) partitionModel(tensors []genesis.Tensor, storedCount int) (_ []genesis.Fragment, err error) {
+	count := max(storedCount, 1)
 	if o.CountFragments != nil {
-		if count, err = o.CountFragments(tensors); err != nil {
+		if count, err = o.CountFragments(tensors, storedCount); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +115,7 @@ func (o ImportOptions) partitionModel(tensors []genesis.Tensor, defaultCount int
 func (o ImportOptions) importSafetensors(reader io.Reader) (ImportedModel, error) {
 	var target *splitter
 	tensors, err := safetensors.ReadInto(reader, o.Tensors, func(tensors []genesis.Tensor) (func(int, []float32) error, error) {
-		fragments, err := o.partitionModel(tensors, 1)
+		fragments, err := o.partitionModel(tensors, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +133,7 @@ func (o ImportOptions) importSafetensors(reader io.Reader) (ImportedModel, error
 
 // importState keeps format version 1 if the run can start from it.
 func (o ImportOptions) importState(tensors []genesis.Tensor, state *State) (ImportedModel, error) {
-	fragments, err := o.partitionModel(tensors, 1)
+	fragments, err := o.partitionModel(tensors, 0)
 	if err != nil {
 		return ImportedModel{}, err
 	}

@@ -35,7 +35,7 @@ func (f *Files) importModel(kind Kind, config *genesis.Config, round uint64, fil
 		zeros := make([]byte, model.CheckpointChunkSize)
 		options := model.ImportOptions{ProtocolVersion: config.Settings.ProtocolVersion}
 		// The file of a larger model could fill the disk before its hash is known.
-		options.CountFragments = func(tensors []genesis.Tensor) (int, error) {
+		options.CountFragments = func(tensors []genesis.Tensor, _ int) (int, error) {
 			if count, expected := (genesis.Model{Tensors: tensors}).ParameterCount(), config.Model.ParameterCount(); count != expected {
 				return 0, fmt.Errorf("it has %d parameters, expected %d", count, expected)
 			}

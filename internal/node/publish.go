@@ -61,7 +61,7 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 	if _, err := n.checkPublication(ctx, number); err != nil {
 		return certificate.Header{}, err
 	}
-	report, body, err := safetensors.PeekReport(body)
+	report, body, err := safetensors.PeekReport(body, n.options.Genesis.Model.Tensors)
 	if err != nil {
 		return certificate.Header{}, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}

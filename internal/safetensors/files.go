@@ -110,7 +110,7 @@ func (f *Files) addFile(file *os.File) error {
 		f.checkpoint = file
 		return nil
 	}
-	header, metadata, err := readHeader(file)
+	header, metadata, err := readHeader(file, MaxHeaderSize)
 	if err != nil {
 		return err
 	}

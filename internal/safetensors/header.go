@@ -40,15 +40,15 @@ func (t tensorInfo) getByteCount() int64 { return t.DataOffsets[1] - t.DataOffse
 func (t tensorInfo) isFloat() bool { return dataTypes[t.DType].decode != nil && t.getByteCount() > 0 }
 
 // readHeader returns the tensors and the metadata, and checks that the tensors' data is contiguous.
-func readHeader(reader io.Reader) (_ fileHeader, metadata map[string]string, _ error) {
+func readHeader(reader io.Reader, maxLength uint64) (_ fileHeader, metadata map[string]string, _ error) {
 	var lengthField [8]byte
 	if err := readPart(reader, lengthField[:], "the header length"); err != nil {
 		return nil, nil, err
 	}
 	length := binary.LittleEndian.Uint64(lengthField[:])
-	if length > MaxHeaderSize {
+	if length > maxLength {
 		return nil, nil, newFormatError("header length is %d, expected at most %d; the input starts with %q",
-			length, MaxHeaderSize, lengthField)
+			length, maxLength, lengthField)
 	}
 	encoded := make([]byte, length)
 	if err := readPart(reader, encoded, "the header"); err != nil {

@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// MaxHeaderSize bounds the JSON header of a safetensors input.
-	MaxHeaderSize = 4 << 20
+	// MaxHeaderSize bounds the JSON header of an input with unknown tensors, as in the format's reference implementation.
+	MaxHeaderSize = 100_000_000
+	// minHeaderLimit is the least result of getHeaderLimit, and maxMetadataSize the part of it that no tensor needs.
+	minHeaderLimit, maxMetadataSize = 4 << 20, 1 << 20
 	// streamValues is the number of values that are read or written at a time. A 32nd of it is a multiple of both block sizes of package codec.
 	streamValues = 1024 * codec.BlockSize * codec.RawBlockSize / 4
 )
@@ -36,9 +38,21 @@ func newFormatError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
 }
 
-// GetMaxSize returns the length of the longest valid input for a model.
-func GetMaxSize(parameterCount int) int64 {
-	return 8 + MaxHeaderSize + 8*int64(parameterCount)
+// getHeaderLimit bounds the JSON header of an input with tensors, which are nil if unknown. It allows for spaces and escaped names.
+func getHeaderLimit(tensors []genesis.Tensor) uint64 {
+	if tensors == nil {
+		return MaxHeaderSize
+	}
+	size := maxMetadataSize
+	for _, tensor := range tensors {
+		size += 128 + 6*(len(tensor.Name)+len(tensor.Target)) + 16*len(tensor.Shape)
+	}
+	return uint64(max(size, minHeaderLimit))
+}
+
+// GetMaxSize returns the length of the longest valid input with tensors.
+func GetMaxSize(tensors []genesis.Tensor) int64 {
+	return 8 + int64(getHeaderLimit(tensors)) + 8*int64(genesis.Model{Tensors: tensors}.ParameterCount())
 }
 
 // Read reads a parameter vector, as EncodeUpdate reads its input, but skips the data of an alias or a local tensor.
@@ -59,7 +73,7 @@ func Read(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weigh
 func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	allocate func([]genesis.Tensor) (store func(offset int, values []float32) error, err error),
 ) ([]genesis.Tensor, error) {
-	stored, metadata, err := readHeader(reader)
+	stored, metadata, err := readHeader(reader, getHeaderLimit(tensors))
 	if err == nil && tensors == nil {
 		tensors, err = listTensors(stored, metadata)
 	}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // The metadata entries of an update that hold its certificate.Report.
@@ -15,10 +16,10 @@ const (
 	trainingLossKey = "training_loss"
 )
 
-// PeekReport returns the report in the metadata of an update, and a reader of the whole update that replaces reader.
-func PeekReport(reader io.Reader) (report certificate.Report, _ io.Reader, _ error) {
+// PeekReport returns the report in the metadata of an update of tensors, and a reader of the whole update that replaces reader.
+func PeekReport(reader io.Reader, tensors []genesis.Tensor) (report certificate.Report, _ io.Reader, _ error) {
 	var prefix bytes.Buffer
-	_, metadata, err := readHeader(io.TeeReader(reader, &prefix))
+	_, metadata, err := readHeader(io.TeeReader(reader, &prefix), getHeaderLimit(tensors))
 	if err != nil {
 		return report, nil, err
 	}

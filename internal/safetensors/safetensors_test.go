@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -161,5 +162,22 @@ func TestParallelEncodingEqualsSequentialEncoding(t *testing.T) {
 			t.Errorf("the error is %v, expected it to name parameter %d", err, index)
 		}
 		values[index] = previous
+	}
+}
+
+// See journal/bugs/bug-many-tensors-unpublishable.md.
+func TestHeaderLimitGrowsWithTheTensors(t *testing.T) {
+	var tensors []genesis.Tensor
+	for index := range 50_000 {
+		tensors = append(tensors, genesis.Tensor{Name: fmt.Sprintf("model.layers.0.mlp.experts.%05d.gate_proj.weight", index), Shape: []int{1}})
+	}
+	var file bytes.Buffer
+	if err := Write(&file, tensors, slices.Repeat([]float32{1}, len(tensors))); err != nil || file.Len() < 5<<20 {
+		t.Fatalf("the file has %d bytes and error %v, expected over 5 MiB", file.Len(), err)
+	}
+	_, _, foundingError := Read(bytes.NewReader(file.Bytes()), nil)
+	_, updateError := EncodeUpdate(bytes.NewReader(file.Bytes()), tensors, codec.NewLayout(tensors, 1))
+	if err := errors.Join(foundingError, updateError); err != nil {
+		t.Error(err)
 	}
 }

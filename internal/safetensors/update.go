@@ -17,7 +17,7 @@ import (
 // holds only the pieces in memory. The input has exactly the given tensors that have values,
 // in any order, each with a floating-point dtype. Its metadata may have an UpdateMetadata.
 func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layout) ([][]byte, error) {
-	stored, metadata, err := readHeader(reader)
+	stored, metadata, err := readHeader(reader, getHeaderLimit(tensors))
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,7 @@ class KubernetesJob:
         config_map, job = yaml.safe_load_all(text)
         self._pod, self._directory = job["spec"]["template"]["spec"], directory
         (identity := directory / "identity").mkdir()
-        (identity / "node.toml").write_text(config_map["data"]["node.toml"])
+        (identity / "node.toml").write_text(config_map["data"]["node.toml"].replace("/work/", f"{directory}/node/"))
         for name in re.findall(r"--from-file=(\S+)", (REPOSITORY / "docs" / "deployment.md").read_text()):
             Path(shutil.copy(directory / name, identity)).chmod(0o644)
         _, script, *arguments = self._pod["containers"][0]["args"]
@@ -228,3 +228,43 @@ def test_trainer_ends_with_its_node(
             time.sleep(0.5)
         assert process.wait(TIMEOUT_SECONDS) == expected_code
         wait_until(lambda: not is_running(trainer_pid))
+
+
+def test_killed_launcher_leaves_no_rank(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
+    script = f"setsid sleep {TIMEOUT_SECONDS} & echo $! >rank.pid; kill -KILL $$"
+    with start_job([binary, "node", "--config=node/node.toml", "--", "sh", "-c", script], tmp_path, binary) as process:
+        assert process.wait(TIMEOUT_SECONDS) == 1
+    assert not is_running(int((tmp_path / "rank.pid").read_text()))
+
+
+def test_trainer_has_the_default_action_of_sigpipe(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
+    command = [binary, "node", "--config=node/node.toml", "--", "grep", "SigIgn", "/proc/self/status"]
+    ignored_mask = int(subprocess.check_output(command, cwd=tmp_path, timeout=TIMEOUT_SECONDS).split()[1], 16)
+    assert not ignored_mask & 1 << (signal.SIGPIPE - 1)
+
+
+def test_crash_has_no_exit_code_of_an_invalid_input(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
+    node_command = f"ulimit -c 0; exec {binary} node --config=node/node.toml -- sh -c 'kill -SEGV $PPID; exec sleep 60'"
+    assert subprocess.call(["sh", "-c", node_command], cwd=tmp_path, timeout=TIMEOUT_SECONDS) == -signal.SIGABRT
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="needs openssl")
+def test_trainer_trusts_an_issued_and_renewed_certificate(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    issue_command = (
+        f"{request} -subj /CN=node -CA authority.crt -CAkey authority.key -keyout node/api.key -out node/api.crt "
+        "-addext subjectAltName=DNS:localhost -addext basicConstraints=critical,CA:FALSE"
+    )
+    authority_command = f"{request} -subj /CN=authority -keyout authority.key -out authority.crt"
+    subprocess.run(f"{authority_command} && {issue_command}", shell=True, cwd=tmp_path, check=True)
+    program = (
+        "import subprocess, jinhollow; client = jinhollow.Client(); client.get_json('/v1/network');"
+        f"subprocess.run('{issue_command} && jinhollow status', shell=True, check=True); client.get_json('/v1/network')"
+    )
+    command = [binary, "node", "--config=node/node.toml", "--", "python", "-c", program]
+    with start_job(command, tmp_path, binary) as process:
+        assert process.wait(TIMEOUT_SECONDS) == 0

@@ -1,5 +1,6 @@
 """The HTTP API of one node. docs/api.md is the reference."""
 
+import functools
 import json
 import os
 import ssl
@@ -9,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, fields
 from http.client import HTTPException, HTTPResponse
+from pathlib import Path
 from typing import Any, cast
 
 from jinhollow.encoding import EncodedUpdate, read_tensors
@@ -71,6 +73,16 @@ def _decode_json(body: bytes) -> Any:
         raise HTTPException(f"the response is cut or is not JSON: {body[:80]!r}") from error
 
 
+@functools.lru_cache(maxsize=8)
+def _build_opener(ca_file: Path | None, change_time: int) -> urllib.request.OpenerDirector:
+    """`change_time` is part of the cache's key, so that a renewal of `ca_file` takes effect."""
+    context = ssl.create_default_context(cafile=ca_file)
+    # `ca_file` may be the node's own certificate, which an authority has issued.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    # The empty ProxyHandler keeps the token away from a proxy named in http_proxy.
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+
+
 class Client:
     """Calls one node without retrying. It is safe for concurrent use.
 
@@ -90,11 +102,11 @@ class Client:
         self._token = (token or os.environ.get("JINHOLLOW_API_TOKEN", "")).strip()
         if not self._token:
             raise ValueError("no API token: pass token or set JINHOLLOW_API_TOKEN to the content of api.token")
-        context = ssl.create_default_context(cafile=ca_file or os.environ.get("JINHOLLOW_API_CA") or None)
-        # The empty ProxyHandler keeps the token away from a proxy named in http_proxy.
-        self._opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-        )
+        self._ca_file = Path(path).absolute() if (path := ca_file or os.environ.get("JINHOLLOW_API_CA")) else None
+        self._get_opener()  # Reports an invalid ca_file at once.
+
+    def _get_opener(self) -> urllib.request.OpenerDirector:
+        return _build_opener(self._ca_file, self._ca_file.stat().st_ctime_ns if self._ca_file else 0)
 
     def get_status(self, round_number: int = 0, wait: float = 0) -> Status:
         """Return the status once round `round_number` is open, or after `wait` seconds."""
@@ -199,7 +211,7 @@ class Client:
             request.add_unredirected_header("Content-Length", str(len(body)))
         request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         try:
-            with self._opener.open(request, timeout=_SOCKET_TIMEOUT_SECONDS + wait) as response:
+            with self._get_opener().open(request, timeout=_SOCKET_TIMEOUT_SECONDS + wait) as response:
                 _check_header(response)
                 yield response
         except urllib.error.HTTPError as error:
