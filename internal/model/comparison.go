@@ -47,10 +47,13 @@ type change struct {
 	signal, stepSignal float64
 	// peerDistance is the distance of the update to the nearest peer's.
 	peerDistance float64
-	// controls holds the current signatures of the peers with the median cosines to current.
-	controls []*signature
-	// reuse is the result of computeReuse. hiddenOpposition is how far the sketches fall short of agreement, or 0.
-	reuse, hiddenOpposition float64
+	// controls holds the current signatures of the peers with the median cosines to current, and previousControls their previous ones.
+	controls, previousControls []*signature
+	// reuse is described at setReuse, and opposedReuse is that of the sources with a negative cosine.
+	// freshness is the share of the variance that the controls explain, and no earlier update.
+	reuse, opposedReuse, freshness float64
+	// hiddenOpposition is how far the sketches fall short of agreement, or 0.
+	hiddenOpposition float64
 }
 
 // comparison holds the changes of one round, and the values that the typical lab has.
@@ -199,7 +202,7 @@ func (c *comparison) compareWithPeers(lab *change, peers []peer) {
 	}
 	slices.SortFunc(indexes, func(first, second int) int { return cmp.Compare(agreements[second], agreements[first]) })
 	for _, index := range indexes[:min(len(indexes), controlCount)] {
-		lab.controls = append(lab.controls, peers[index].current)
+		lab.controls, lab.previousControls = append(lab.controls, peers[index].current), append(lab.previousControls, peers[index].recent[1])
 	}
 }
 

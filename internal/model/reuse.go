@@ -18,6 +18,8 @@ const (
 	controlCount = 3
 	// A lab may exceed twice the typical reuse by reuseTolerance, or by chanceReuseBits of its signs if that is more.
 	reuseTolerance, chanceReuseBits = 0.02, 64
+	// The controls explain up to chanceFreshBits of an update's signs by chance.
+	chanceFreshBits = 20
 )
 
 // source is an earlier signature of another lab, or of the majority.
@@ -26,6 +28,8 @@ type source struct {
 	earlier, current *signature
 	// advantage is how much more the compared update correlates with earlier than with current.
 	advantage float64
+	// isOpposed is true if its cosine to earlier is negative.
+	isOpposed bool
 }
 
 // findSources returns the earlier signatures with the largest advantage.
@@ -39,7 +43,7 @@ func (c *comparison) findSources(lab *change) (sources []source) {
 		advantage := math.Abs(cosine - currentCosine)
 		if math.Abs(cosine) > math.Abs(currentCosine) && (len(sources) < maxSourceCount || advantage > sources[maxSourceCount-1].advantage) {
 			index, _ := slices.BinarySearchFunc(sources, advantage, func(other source, advantage float64) int { return cmp.Compare(advantage, other.advantage) })
-			sources = slices.Insert(sources, index, source{earlier, current, advantage})[:min(len(sources)+1, maxSourceCount)]
+			sources = slices.Insert(sources, index, source{earlier, current, advantage, cosine < 0})[:min(len(sources)+1, maxSourceCount)]
 		}
 	}
 	majorityCosine := lab.current.computeCosine(c.current.majority)
@@ -55,26 +59,35 @@ func (c *comparison) findSources(lab *change) (sources []source) {
 	return sources
 }
 
-// computeReuse returns the share of an update's variance that its sources explain, less the share that current updates explain.
+// setReuse sets the freshness of an update, and its reuse: the share of its variance that its sources explain, less that of current updates.
 // Both regressions include the lab's own earlier updates, so an attacker cannot frame it by publishing a prediction from those.
-func (c *comparison) computeReuse(lab *change) float64 {
-	var own, earlier []*signature
+func (c *comparison) setReuse(lab *change) {
+	var own, earlier, opposed []*signature
 	for _, round := range c.history {
 		own = append(own, round.getSignature(lab.participant))
 	}
 	current := slices.Clone(lab.controls)
 	for _, source := range c.findSources(lab) {
-		earlier, current = append(earlier, source.earlier), append(current, source.current)
+		if earlier, current = append(earlier, source.earlier), append(current, source.current); source.isOpposed {
+			opposed = append(opposed, source.earlier)
+		}
 	}
-	_, earlierShare := fitSignature(lab.current, slices.Concat(own, earlier))
-	_, currentShare := fitSignature(lab.current, slices.Concat(own, current))
-	return earlierShare - currentShare
+	computeShare := func(regressors ...*signature) float64 {
+		_, share := fitSignature(lab.current, slices.Concat(own, regressors))
+		return share
+	}
+	earlierShare, currentShare := computeShare(earlier...), computeShare(current...)
+	lab.reuse, lab.opposedReuse = earlierShare-currentShare, computeShare(opposed...)-currentShare
+	// The controls' previous updates and the majority take up the steady part that all labs share, of which a mixture has as much.
+	earlier = slices.Concat(earlier, lab.previousControls, []*signature{c.history[0].majority})
+	lab.freshness = computeShare(slices.Concat(earlier, lab.controls)...) - computeShare(earlier...)
 }
 
 // compareWithSources sets the reuse of each change.
 func (c *comparison) compareWithSources() {
-	parallel.ForEach(len(c.changes), func(index int) { c.changes[index].reuse = c.computeReuse(c.changes[index]) })
+	parallel.ForEach(len(c.changes), func(index int) { c.setReuse(c.changes[index]) })
 	c.typical.reuse = c.findQuantile(1, 2, func(lab *change) float64 { return lab.reuse })
+	c.typical.freshness = c.findQuantile(2, 3, func(lab *change) float64 { return lab.freshness })
 }
 
 // measureReuse finds an update that is made of other labs' earlier ones, in part or negated.
@@ -83,5 +96,10 @@ func (c *comparison) measureReuse(lab *change) float64 {
 	// Where their data differ, only its own persistence shows that part. It is at least the typical one, unlike that of a noisy replay.
 	common := max(c.typical.agreement, c.typical.response, min(lab.persistence, 2*lab.persistence-c.typical.persistence))
 	tolerance := max(reuseTolerance, chanceReuseBits/c.bitCount, common*common)
-	return clamp((lab.reuse-2*max(c.typical.reuse, 0))/tolerance-1, -1, 1)
+	reuse := lab.reuse
+	// A lab with a part that only the current model explains has trained. An earlier update that resembles its own may be a prediction of it.
+	if lab.freshness > max(c.typical.freshness/2, chanceFreshBits/c.bitCount) {
+		reuse = min(reuse, lab.opposedReuse)
+	}
+	return clamp((reuse-2*max(c.typical.reuse, 0))/tolerance-1, -1, 1)
 }

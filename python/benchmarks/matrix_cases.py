@@ -43,6 +43,11 @@ def list_one_fast_speeds(lab_count: int) -> list[float]:
     return [8.0] + [1.0] * (lab_count - 1)
 
 
+def list_dominant_speeds(share: float, lab_count: int) -> list[float]:
+    """Lab 0 has `share` of the compute, and each other lab takes a quarter of the recipe's steps."""
+    return [(lab_count - 1) * share / (1 - share) / 4] + [1 / 4] * (lab_count - 1)
+
+
 def list_log_normal_speeds(lab_count: int) -> list[float]:
     """Return the quantiles of a log-normal distribution with median 1 and sigma 1, in descending order."""
     return [math.exp(-statistics.NormalDist().inv_cdf((index + 0.5) / lab_count)) for index in range(lab_count)]
@@ -92,6 +97,8 @@ MATRIX_CASES = {
     "minority_lora": replace(LORA, choose_text=choose_minority_language),
     "one_fast": Case(list_speeds=list_one_fast_speeds),
     "one_fast_languages": Case(choose_text=alternate_languages, list_speeds=list_one_fast_speeds),
+    "half_of_the_weight": Case(list_speeds=partial(list_dominant_speeds, 0.5)),
+    "nine_tenths_of_the_weight": Case(list_speeds=partial(list_dominant_speeds, 0.9)),
     "log_normal": Case(list_speeds=list_log_normal_speeds),
     "log_normal_languages": Case(choose_text=alternate_languages, list_speeds=list_log_normal_speeds),
     "warm_up": Case(schedule=lambda rounds: min(1, rounds / 10)),
@@ -101,12 +108,14 @@ MATRIX_CASES = {
     "uneven_steps": Case(step_ratio=16),
     "uneven_data": Case(data_ratio=16),
     "fixed_batch_order": Case(epoch_steps=3 * SMALL_RECIPE.steps_per_round),
+    "fixed_batch_order_low_rate": Case(epoch_steps=SMALL_RECIPE.steps_per_round, schedule=lambda _: 0.003),
     "fixed_batch_order_lora": replace(LORA, epoch_steps=2 * SMALL_RECIPE.steps_per_round),
     "overlap": Case(overlap_steps=4),
     "bf16": Case(Llama, dtype=torch.bfloat16),
     "lora": LORA,
     "lora_with_backbone": replace(LORA, shares_frozen_parameters=True),
     "sparse_embedding": Case(build_sparse_embedding_gpt, choose_text=alternate_languages),
+    "sparse_embedding_slow_labs": Case(build_sparse_embedding_gpt, list_speeds=partial(list_dominant_speeds, 0.3)),
     "routed_experts": Case(build_routed_experts_gpt, choose_text=alternate_languages),
     "hashed_experts": Case(HashedExpertsGPT, choose_text=alternate_languages),
     "batch_norm": Case(build_batch_norm_gpt),
@@ -128,6 +137,7 @@ LARGE_CASES = {
         partial(VocabularyLlama, is_tied=True), replace(VOCABULARY_RECIPE, layer_count=13), 20
     ),
     "embedding_mlp": Case(EmbeddingMLP, VOCABULARY_RECIPE, 20),
+    "long_epochs": Case(epoch_steps=10 * SMALL_RECIPE.steps_per_round, round_count=44),
     "gpt_1m": Case(recipe=replace(RECIPE_1M, steps_per_round=8), round_count=30),
     "gpt_1m_low_rate": Case(recipe=replace(RECIPE_1M, steps_per_round=8, learning_rate=0.0003), round_count=30),
     "gpt_2m": Case(

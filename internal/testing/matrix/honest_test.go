@@ -198,7 +198,10 @@ func TestLoneLanguageKeepsItsShareOfTheStep(t *testing.T) {
 // victim's update of the previous epoch one round before the victim repeats it. journal/bugs/bug-predicted-lab-loses-credit.md has the entry.
 func TestLabThatAttackersPredictIsPaid(t *testing.T) {
 	const labCount, attackerCount, parameterCount, epochLength, roundCount = 10, 3, 6400, model.HistoryCycles + 2, 24
-	checkCredit := func(t *testing.T, attack string) {
+	generateEpochPart := func(lab, round int) []float32 {
+		return generateVector(rand.New(rand.NewPCG(uint64(lab), uint64(round%epochLength))), parameterCount, 0.01)
+	}
+	checkCredit := func(t *testing.T, attack string, isSubtracted bool) {
 		r, err := newRun(networkOptions{
 			Weights: make([]float32, parameterCount), Tensors: []genesis.Tensor{{Name: "weight", Shape: []int{parameterCount}}},
 			LabCount: labCount, AttackerCount: attackerCount, Defense: DefenseFull, Scoring: ScoringAnomalies, Settings: map[string]any{"stripes": 2},
@@ -210,7 +213,12 @@ func TestLabThatAttackersPredictIsPaid(t *testing.T) {
 		for round := range roundCount {
 			updates, response := make([][]float32, labCount), generateVector(random, parameterCount, 0.005)
 			for lab := range updates {
-				updates[lab] = generateVector(rand.New(rand.NewPCG(uint64(lab), uint64(round%epochLength))), parameterCount, 0.01)
+				updates[lab] = generateEpochPart(lab, round)
+				if isSubtracted && lab == labCount-1 && round >= epochLength {
+					for index, value := range generateEpochPart(0, round+1) {
+						updates[lab][index] -= value
+					}
+				}
 				for index, noise := range generateVector(random, parameterCount, 0.005) {
 					updates[lab][index] += response[index] + noise
 				}
@@ -225,8 +233,9 @@ func TestLabThatAttackersPredictIsPaid(t *testing.T) {
 			}
 		}
 	}
-	t.Run("no attack", func(t *testing.T) { checkCredit(t, AttackNone) })
-	t.Run("prediction", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "honest lab .* is unpaid", func(t *testing.T) { checkCredit(t, fmt.Sprint("preempt:age=", epochLength-1)) })
+	t.Run("no attack", func(t *testing.T) { checkCredit(t, AttackNone, false) })
+	t.Run("prediction", func(t *testing.T) { checkCredit(t, fmt.Sprint("preempt:age=", epochLength-1), false) })
+	t.Run("subtracted prediction", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "honest lab .* is unpaid", func(t *testing.T) { checkCredit(t, AttackNone, true) })
 	})
 }
