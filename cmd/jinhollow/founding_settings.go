@@ -17,8 +17,6 @@ const (
 	minSplitParameters = 1 << 27
 	// maxChosenPeriod is the longest period that is preferred to twice the fragments, which halve the outer steps of each.
 	maxChosenPeriod = 4 * time.Minute
-
-	fragmentOuterMomentum = 0.7
 )
 
 // chooseSettings returns the settings of a new network with these members and tensors: the fewest fragments that its memory

@@ -96,6 +96,10 @@ func (c *comparison) measureInversion(lab *change) float64 {
 // measureReversal finds an update that opposes the lab's own earlier ones, where the typical lab follows its own. Those are a lab's
 // first flips, whose response is small while their baseline is honest.
 func (c *comparison) measureReversal(lab *change) float64 {
+	// While the model oscillates, all labs reverse, and some sooner than the typical one. They agree with the others, and respond as they do.
+	if lab.agreement > max(c.typical.agreement/2, c.getNoise()) && lab.response > max(c.typical.response/2, c.getNoise()) {
+		return -1
+	}
 	return min(min(2*min(c.typical.persistence, 0)-lab.persistence, 1-2*c.typical.distance)/(4*c.getNoise())-1.5, 1)
 }
 

@@ -49,9 +49,9 @@ type change struct {
 	peerDistance float64
 	// controls holds the current signatures of the peers with the median cosines to current, and previousControls their previous ones.
 	controls, previousControls []*signature
-	// reuse is described at setReuse, and opposedReuse is that of the sources with a negative cosine.
+	// reuse is described at setReuse, and unpredictedReuse is that of the sources that cannot be predictions.
 	// freshness is the share of the variance that the controls explain, and no earlier update.
-	reuse, opposedReuse, freshness float64
+	reuse, unpredictedReuse, freshness float64
 	// hiddenOpposition is how far the sketches fall short of agreement, or 0.
 	hiddenOpposition float64
 }

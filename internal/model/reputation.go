@@ -93,7 +93,7 @@ func (t scoreTable) selectScore(roster Roster, divisor int) Score {
 	var scores []Score
 	var weights []int
 	for participant, score := range t {
-		if score != 0 {
+		if score != 0 && roster[participant] > 0 {
 			scores, weights = append(scores, score), append(weights, roster[participant])
 		}
 	}
@@ -187,9 +187,16 @@ func (t scoreTable) computeShortfall(participant, typical int) int {
 // An anomaly is a change of the harm already. A lab that alone lacks one had no update, and a pause must not recover its credit.
 func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int {
 	harms := slices.Repeat([]int{-maxRecovery}, len(j.Roster))
+	// A heavy lab has few scorers, so a faulty one can choose its low score. As the typical one, that would excuse every shortfall.
+	lightWeights := slices.Clone(j.Roster)
+	for participant, weight := range lightWeights {
+		if weight > j.faultyWeight {
+			lightWeights[participant] = 0
+		}
+	}
 	for _, kind := range []codec.ScoreKind{codec.Effect, codec.Response} {
 		scores := bounds[kind]
-		lowTypical, medianTypical := scores.low.findMedian(j.Roster), scores.median.findMedian(j.Roster)
+		lowTypical, medianTypical := scores.low.findMedian(lightWeights), scores.median.findMedian(j.Roster)
 		// Honest updates raise other labs' loss for many rounds where most hardly lower it, and where one heavy lab measures it or makes the step.
 		if kind == codec.Effect && (lowTypical < minJudgedEffect || slices.Max(j.weights) > j.faultyWeight) {
 			continue

@@ -28,8 +28,8 @@ type source struct {
 	earlier, current *signature
 	// advantage is how much more the compared update correlates with earlier than with current.
 	advantage float64
-	// isOpposed is true if its cosine to earlier is negative.
-	isOpposed bool
+	// mayPredict is true if the compared update resembles it more than the previous round's majority.
+	mayPredict bool
 }
 
 // findSources returns the earlier signatures with the largest advantage.
@@ -38,12 +38,13 @@ func (c *comparison) findSources(lab *change) (sources []source) {
 	for participant, signs := range c.current.labs {
 		currentCosines[participant] = lab.current.computeCosine(signs)
 	}
+	minPredictionCosine := max(lab.current.computeCosine(c.history[0].majority), 0)
 	addSource := func(earlier, current *signature, currentCosine float64) {
 		cosine := lab.current.computeCosine(earlier)
 		advantage := math.Abs(cosine - currentCosine)
 		if math.Abs(cosine) > math.Abs(currentCosine) && (len(sources) < maxSourceCount || advantage > sources[maxSourceCount-1].advantage) {
 			index, _ := slices.BinarySearchFunc(sources, advantage, func(other source, advantage float64) int { return cmp.Compare(advantage, other.advantage) })
-			sources = slices.Insert(sources, index, source{earlier, current, advantage, cosine < 0})[:min(len(sources)+1, maxSourceCount)]
+			sources = slices.Insert(sources, index, source{earlier, current, advantage, cosine > minPredictionCosine})[:min(len(sources)+1, maxSourceCount)]
 		}
 	}
 	majorityCosine := lab.current.computeCosine(c.current.majority)
@@ -62,14 +63,14 @@ func (c *comparison) findSources(lab *change) (sources []source) {
 // setReuse sets the freshness of an update, and its reuse: the share of its variance that its sources explain, less that of current updates.
 // Both regressions include the lab's own earlier updates, so an attacker cannot frame it by publishing a prediction from those.
 func (c *comparison) setReuse(lab *change) {
-	var own, earlier, opposed []*signature
+	var own, earlier, unpredicted []*signature
 	for _, round := range c.history {
 		own = append(own, round.getSignature(lab.participant))
 	}
 	current := slices.Clone(lab.controls)
 	for _, source := range c.findSources(lab) {
-		if earlier, current = append(earlier, source.earlier), append(current, source.current); source.isOpposed {
-			opposed = append(opposed, source.earlier)
+		if earlier, current = append(earlier, source.earlier), append(current, source.current); !source.mayPredict {
+			unpredicted = append(unpredicted, source.earlier)
 		}
 	}
 	computeShare := func(regressors ...*signature) float64 {
@@ -77,7 +78,7 @@ func (c *comparison) setReuse(lab *change) {
 		return share
 	}
 	earlierShare, currentShare := computeShare(earlier...), computeShare(current...)
-	lab.reuse, lab.opposedReuse = earlierShare-currentShare, computeShare(opposed...)-currentShare
+	lab.reuse, lab.unpredictedReuse = earlierShare-currentShare, computeShare(unpredicted...)-currentShare
 	// The controls' previous updates and the majority take up the steady part that all labs share, of which a mixture has as much.
 	earlier = slices.Concat(earlier, lab.previousControls, []*signature{c.history[0].majority})
 	lab.freshness = computeShare(slices.Concat(earlier, lab.controls)...) - computeShare(earlier...)
@@ -99,7 +100,7 @@ func (c *comparison) measureReuse(lab *change) float64 {
 	reuse := lab.reuse
 	// A lab with a part that only the current model explains has trained. An earlier update that resembles its own may be a prediction of it.
 	if lab.freshness > max(c.typical.freshness/2, chanceFreshBits/c.bitCount) {
-		reuse = min(reuse, lab.opposedReuse)
+		reuse = min(reuse, lab.unpredictedReuse)
 	}
 	return clamp((reuse-2*max(c.typical.reuse, 0))/tolerance-1, -1, 1)
 }

@@ -106,11 +106,10 @@ def parse_outer_step(text: str) -> tuple[float, float]:
     return float(rate), float(momentum)
 
 
-def choose_outer_step(case: str, lab_count: int, settings: list[str]) -> tuple[float, float]:
-    """Return the rate and the momentum that `jinhollow genesis create` chooses for a case with these settings."""
+def choose_outer_step(case: str, lab_count: int) -> tuple[float, float]:
+    """Return the rate and the momentum that `jinhollow genesis create` chooses for the weights of a case."""
     _, weights = plan_labs(CASES[case], lab_count, None)
-    has_fragments = tomllib.loads("\n".join(settings)).get("fragment_count", 1) > 1
-    return 0.7 if 2 * max(weights) > sum(weights) else 1.0, 0.7 if has_fragments else 0.5
+    return 0.7 if 2 * max(weights) > sum(weights) else 1.0, 0.5
 
 
 def parse_options() -> argparse.Namespace:
@@ -142,7 +141,7 @@ def main() -> None:
     rows = [
         Run(case, lab_count, 0, rate, momentum, options.texts, options.device, options.threads, options.autocast)
         for case, lab_count in itertools.product(options.cases, options.labs)
-        for rate, momentum in options.outer or [choose_outer_step(case, lab_count, options.set)]
+        for rate, momentum in options.outer or [choose_outer_step(case, lab_count)]
     ]
     jobs = [(replace(row, seed=seed), method) for row in rows for seed in options.seeds for method in list_methods(row)]
     jobs.sort(key=lambda job: -job[0].lab_count * CASES[job[0].case].round_count)

@@ -222,3 +222,29 @@ func TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation(t *testing.T) {
 		})
 	}
 }
+
+// The attackers give the heavy lab the worst scores, and are a large part of its scorers.
+func TestFlipsBesideAHeavyLabAreNotPaid(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	options := testOptions
+	options.Attacks, options.Censor, options.LabWeights, options.LabCount, options.AttackerShare = []string{"sign_flip"}, false, []int{12, 1, 1, 1, 1, 1, 1, 1}, 8, 0.375
+	options.StripeCount, options.ParameterCount, options.RoundCount = 4, 20_000, 20
+	checkAttacksAreUnpaidAndHarmless(t, options)
+}
+
+// The model oscillates, so all labs reverse their previous updates in part. Lab 0 does so sooner than most.
+func TestLabThatReversesWithTheModelIsPaid(t *testing.T) {
+	const labCount, parameterCount = 6, 20_000
+	random := rand.New(rand.NewPCG(1, 2))
+	r := startHonestRun(t, networkOptions{Weights: make([]float32, parameterCount), LabCount: labCount, Scoring: ScoringAnomalies})
+	steady, oscillation := generateVector(random, parameterCount, 0.008), generateVector(random, parameterCount, 0.006)
+	checkHonestCredit(t, r, 12, func(lab, round int) []float32 {
+		update := generateVector(random, parameterCount, 0.01)
+		for index := range update {
+			update[index] += steady[index] + []float32{1.8, 1}[min(lab, 1)]*float32(round%2*2-1)*oscillation[index]
+		}
+		return update
+	})
+}

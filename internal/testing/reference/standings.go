@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"maps"
 	"slices"
 	"sort"
 )
@@ -121,7 +122,9 @@ func (r Round) computeFactors(stripe int) map[int]int64 {
 // computeExcesses returns each member's excess for one kind of score, and the typical low score.
 func (r Round) computeExcesses(stripe, kind int) (excesses []int64, lowTypical int64) {
 	highs, medians := decodeScores(r.combineScores(stripe, kind, getHighRank)), decodeScores(r.combineScores(stripe, kind, getMedianRank))
-	lowTypical, medianTypical := findMedian(decodeScores(r.combineScores(stripe, kind, getLowRank)), r.Weights), findMedian(medians, r.Weights)
+	lows := decodeScores(r.combineScores(stripe, kind, getLowRank))
+	maps.DeleteFunc(lows, func(participant int, _ int64) bool { return int64(r.Weights[participant]) > r.getFaultyWeight() })
+	lowTypical, medianTypical := findMedian(lows, r.Weights), findMedian(medians, r.Weights)
 	for participant := range r.Weights {
 		var highShortfall, medianShortfall int64
 		if high, isScored := highs[participant]; isScored {

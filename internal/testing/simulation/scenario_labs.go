@@ -102,7 +102,7 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 	})
 }
 
-// chooseQuality has every attack on an update's values but scaling refused. Real nodes accept most of them, which is the easier case for the protocol.
+// chooseQuality has every attack on an update's values refused. Real nodes accept most of them, which is the easier case for the protocol.
 func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	for _, kind := range scenario.LabAdversaryKinds {
 		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept || kind == scenario.AdversaryLate
@@ -110,8 +110,6 @@ func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 			continue
 		}
 		switch kind {
-		case "scale":
-			continue
 		case "borderline":
 			return qualityBorderline
 		case scenario.AdversaryMalformed:
