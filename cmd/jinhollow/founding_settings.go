@@ -65,17 +65,10 @@ func countUpdatedParameters(tensors []genesis.Tensor) (count int) {
 	return count
 }
 
-func chooseOuterMomentum(fragmentCount int) float64 {
-	if fragmentCount > 1 {
-		return fragmentOuterMomentum
-	}
-	return genesis.DefaultSettings().OuterMomentum
-}
-
 // newFoundingSettings returns the defaults of a network of fragmentCount fragments.
 func newFoundingSettings(members []genesis.Member, fragmentCount int) genesis.Settings {
 	settings := genesis.DefaultSettings()
-	settings.OuterRate, settings.OuterMomentum = chooseOuterRate(listWeights(members)), chooseOuterMomentum(fragmentCount)
+	settings.OuterRate = chooseOuterRate(listWeights(members))
 	if fragmentCount > 1 {
 		// A result of 2 bits would round away the share of a light lab (journal/bugs/bug-narrow-result-drops-light-labs.md).
 		settings.FragmentCount, settings.UpdateBits = fragmentCount, 1

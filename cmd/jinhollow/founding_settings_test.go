@@ -37,8 +37,8 @@ func TestFoundingSettingsFollowTheModelAndTheLinks(t *testing.T) {
 		if actual := fmt.Sprintf("%d fragments, %d and %d bits, %s", count, settings.UpdateBits, settings.GetResultBits(), settings.RoundPeriod); err != nil || actual != test.expected {
 			t.Errorf("%+v: got %q, with the error %v", test, actual, err)
 		}
-		if settings.BanRounds != 720*uint64(count) || settings.HolderWarmupRounds != 48*uint64(count) || 1<<(settings.HolderSecurityBits-50) != count {
-			t.Errorf("%+v: the settings %+v do not count cycles", test, settings)
+		if settings.OuterMomentum != 0.5 || settings.BanRounds != 720*uint64(count) || settings.HolderWarmupRounds != 48*uint64(count) || 1<<(settings.HolderSecurityBits-50) != count {
+			t.Errorf("%+v: the settings %+v do not count cycles, or lack the default momentum", test, settings)
 		}
 	}
 }

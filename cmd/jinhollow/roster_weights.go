@@ -130,7 +130,9 @@ func adviseSettings(rows []weightAdvice, settings genesis.Settings) map[string]s
 	for _, row := range rows {
 		weights, proposedWeights = append(weights, row.Weight), append(proposedWeights, row.ProposedWeight)
 	}
-	isDefault := settings.OuterRate == chooseOuterRate(weights) && settings.OuterMomentum == chooseOuterMomentum(settings.GetFragmentCount())
+	// Release 0.5.0 founded networks of several fragments with a momentum of 0.7.
+	hasDefaultMomentum := settings.OuterMomentum == genesis.DefaultSettings().OuterMomentum || settings.GetFragmentCount() > 1 && settings.OuterMomentum == 0.7
+	isDefault := settings.OuterRate == chooseOuterRate(weights) && hasDefaultMomentum
 	if rate := chooseOuterRate(proposedWeights); isDefault && rate != settings.OuterRate {
 		return map[string]string{"outer_rate": fmt.Sprint(rate)}
 	}

@@ -167,7 +167,7 @@ func (c config) encodeSketches(stripe, stripeBlockCount int, updates []updateID,
 	return appendBlocks([]byte(seed), sketches)
 }
 
-// encodeSignatures is encodeSketches for the end of the result. The model has one tensor, and the roster at most 128 members.
+// encodeSignatures is encodeSketches for the end of the result. The model has one tensor, the roster at most 128 members, and no block is zero.
 func (c config) encodeSignatures(stripe, stripeBlockCount int, updates []updateID, pieces []piece) []byte {
 	stripeCount := c.Settings.Stripes
 	size := min((2048+stripeCount-1)/stripeCount, 8*stripeBlockCount)
@@ -176,15 +176,22 @@ func (c config) encodeSignatures(stripe, stripeBlockCount int, updates []updateI
 		positions = append(positions, 8*stripeBlockCount*(slot*stripeCount+stripe)/(size*stripeCount))
 	}
 	positions = slices.Compact(positions)
-	signatures := make([]byte, len(c.Members)*size)
+	signatures := make([]byte, len(c.Members)*(size+6))
 	for index, p := range pieces {
-		for offset, position := range positions {
-			for bit, level := range p.blocks[position/8].levels[8*(position%8):][:8] {
+		signature, signs, signHash := signatures[updates[index].lab*(size+6):], make([]uint64, len(p.blocks)), uint32(0)
+		for blockIndex, b := range p.blocks {
+			for bit, level := range b.levels {
 				if level > 0 {
-					signatures[updates[index].lab*size+offset] |= 1 << bit
+					signs[blockIndex] |= 1 << bit
 				}
 			}
+			high, low := bits.Mul64(signs[blockIndex]^0xa0761d6478bd642f, uint64(blockIndex+1)*0x9e3779b97f4a7c15)
+			signHash += uint32(high ^ low)
 		}
+		for offset, position := range positions {
+			signature[offset] = max(byte(signs[position/8]>>(8*(position%8))), 1)
+		}
+		copy(signature[size:], encodeFields(binary.LittleEndian, signHash, uint16(p.key)))
 	}
 	return signatures
 }
