@@ -154,12 +154,24 @@ func (pub *publisher) advancePublication(now time.Duration) {
 		if pub.isDecided || own.state == uploadComplete {
 			acknowledged = pub.Geometry.GetAllChunks()
 		}
+		skipsDistrusted := pub.mustSaveUplink()
 		for _, p := range pub.fullPeers {
+			if skipsDistrusted && pub.isDistrusted(p) {
+				continue
+			}
 			if pub.offerChunks(p, acknowledged&^own.reserved); pub.isIdle(now, p) {
 				pub.offerChunks(p, acknowledged)
 			}
 		}
 	}
+}
+
+// mustSaveUplink reports whether a light node offers distrusted neighbours no further copies, which they would not pass on. A fast
+// uplink serves them too, because correct holders with slow uplinks are also reported (journal/bugs/bug-slow-lab-sends-needless-copies.md).
+func (pub *publisher) mustSaveUplink() bool {
+	copyTime := pub.getSegmentTime() * time.Duration(pub.Geometry.SegmentCount)
+	return !pub.isFull() && pub.needsCorrectReporter() && copyTime > pub.timing.MaxHoldTime() &&
+		slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return p.isOpen && !p.flight.isStalled && !pub.isDistrusted(p) })
 }
 
 // isReceiving reports whether first copies for p are under way, or wait for the send window.

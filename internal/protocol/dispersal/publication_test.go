@@ -270,3 +270,23 @@ func TestOnlyMostNeighborsReportsMoveFirstCopies(t *testing.T) {
 		t.Errorf("after 6 reports the lab assigns %#x to node %d, expected nothing", f.findPeer(peers[0]).assigned, peers[0])
 	}
 }
+
+// See journal/bugs/bug-slow-lab-sends-needless-copies.md.
+func TestOnlyAFastLabOffersFurtherCopiesToADistrustedNeighbor(t *testing.T) {
+	for _, isSlow := range []bool{false, true} {
+		f, peers := newLab(t)
+		f.machine.measurements.WindowBytes = 1 << 30
+		if isSlow {
+			f.machine.measurements.WindowBytes = f.Geometry.SegmentCount * f.Geometry.SegmentBytes / 20
+		}
+		firstCopies := f.getOffer(peers[0])
+		for _, peer := range peers {
+			f.announce(peer, f.getOffer(peer), lightLab)
+		}
+		f.reportCounts[peers[0]] = f.Config.FaultBound() + 1
+		f.advance(5 * time.Second)
+		if offer := f.getOffer(peers[0]) &^ firstCopies; (offer == 0) != isSlow || f.findPeer(peers[1]).offered != allChunks {
+			t.Errorf("isSlow=%t: the distrusted neighbour is offered %#x, and another one %#x", isSlow, offer, f.findPeer(peers[1]).offered)
+		}
+	}
+}
