@@ -6,10 +6,11 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 import torch
@@ -258,3 +259,14 @@ def test_work_is_not_kept_while_last_rollback_is_unknown(start_network: StartNet
     steps.result(TIMEOUT_SECONDS)
     lab.abort()
     assert client.has_hidden_rollback and lab.round == 3 and holds_model(job, client, 1)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_close_reports_steps_that_it_could_not_publish(start_network: StartNetwork, is_late: bool) -> None:
+    job, lab = train_first_round(nodes := start_network(INITIAL), close_timeout=0)
+    job.run_steps(3)
+    refusal = mock.patch.object(jinhollow.Client, "publish_update", side_effect=jinhollow.ApiError(409, "late", ""))
+    with refusal if is_late else nullcontext():
+        assert lab.close() == (not is_late)
+    assert lab.has_certified_weights and holds_model(job, nodes[-1].create_client(), 1)
+    assert lab.dropped_step_count == 3 * is_late

@@ -80,15 +80,25 @@ def train_deepspeed(stack: str, model: nn.Module, weights: Tensors, count: int, 
     import deepspeed
 
     is_bfloat16, (_, stage, *variant) = next(model.parameters()).dtype == torch.bfloat16, stack.split()
-    zero = {"stage": int(stage), "zero_hpz_partition_size": 2 if variant else 1}
+    zero: dict[str, Any] = {"stage": int(stage), "zero_hpz_partition_size": 2 if "secondary" in variant else 1}
+    zero |= {"offload_optimizer": {"device": "cpu"}} if "offload" in variant else {}
     config = {"train_micro_batch_size_per_gpu": 1, "bf16": {"enabled": is_bfloat16}, "zero_optimization": zero}
-    config |= {"zero_allow_untested_optimizer": True, "gradient_clipping": 0}
+    config |= {"zero_allow_untested_optimizer": True, "gradient_clipping": 0, "zero_force_ds_cpu_optimizer": False}
+    config |= {"data_types": {"grad_accum_dtype": "fp32"}} if "gradients" in variant else {}
     optimizer = torch.optim.SGD(model.parameters(), lr=LEARNING_RATE)
-    with mock.patch("deepspeed.comm.torch.build_shm_op", lambda: None):  # It would compile an optional operator.
+    with (
+        mock.patch("deepspeed.comm.torch.build_shm_op", lambda: None),  # It would compile an optional operator.
+        mock.patch("deepspeed.runtime.engine.FusedAdam", torch.optim.SGD) if "fused" in variant else nullcontext(),
+    ):
         engine, optimizer, _, _ = deepspeed.initialize(model=model, optimizer=optimizer, config=config)
     parameters = dict(model.named_parameters())
     if stage == "0":
-        masters = dict(zip(parameters, getattr(optimizer, "fp32_groups", [parameters.values()])[0], strict=True))
+        values = getattr(optimizer, "fp32_groups", [parameters.values()])[0]
+        if "fused" in variant:
+            values = torch._utils._unflatten_dense_tensors(
+                optimizer.fp32_groups_flat[0].data, list(parameters.values())
+            )
+        masters = dict(zip(parameters, values, strict=True))
     for name, parameter in parameters.items():
         if stage == "0":
             masters[name].data.copy_(weights[name])

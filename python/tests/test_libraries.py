@@ -5,6 +5,7 @@ A test is skipped without its package, which requirements-libraries.txt lists.
 
 import copy
 import importlib.util
+import itertools
 import os
 import runpy
 import subprocess
@@ -120,8 +121,16 @@ def test_deepspeed_steps_from_each_certified_model(start_network: StartNetwork, 
 
 
 @require_package("deepspeed")
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
-@pytest.mark.parametrize("stage", ["0", "1", "2", "3", "3 with a secondary partition"])
+@pytest.mark.parametrize(
+    ("stage", "dtype"),
+    [
+        *itertools.product(["0", "1", "2", "3", "3 with a secondary partition"], [torch.float32, torch.bfloat16]),
+        *itertools.product(
+            ["0 fused", "1 with float32 gradients", "2 with offload", "3 with offload"], [torch.bfloat16]
+        ),
+    ],
+    ids=str,
+)
 def test_deepspeed_is_exact(start_network: StartNetwork, tmp_path: Path, stage: str, dtype: torch.dtype) -> None:
     check_stack(start_network, tmp_path, f"deepspeed {stage}", dtype, 2)
 
