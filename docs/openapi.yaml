@@ -449,7 +449,7 @@ paths:
         - {name: first_round, in: query, schema: {$ref: "#/components/schemas/Count", default: 1}}
         - name: last_round
           in: query
-          description: The default is the last decided round.
+          description: The default is the last round with a certified model. A node that is not current answers 503 for that, and for any later round.
           schema: {$ref: "#/components/schemas/Count"}
       responses:
         "200":

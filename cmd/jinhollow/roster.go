@@ -60,7 +60,23 @@ func (c *rosterShowCommand) Run(ctx context.Context) error {
 	for index := range members {
 		members[index].Address = cmp.Or(network.Addresses[genesis.Participant(index)], members[index].Address)
 	}
-	return c.printResult(network, fmt.Sprintf("state: %s\nconfig digest: %s\n\n%s", network.Settings.State, network.ConfigDigest, formatMembers(members, network.Activity)))
+	digest := network.ConfigDigest
+	if network.Settings.State == genesis.Ended {
+		if digest, err = getLastRoundConfigDigest(ctx, client); err != nil {
+			return err
+		}
+	}
+	return c.printResult(network, fmt.Sprintf("state: %s\nconfig digest: %s\n\n%s", network.Settings.State, digest, formatMembers(members, network.Activity)))
+}
+
+// getLastRoundConfigDigest returns the digest for verify --config-digest of an ended run, whose last config has no round.
+func getLastRoundConfigDigest(ctx context.Context, client *api.Client) (signing.Hash, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil || status.DecidedRound == 0 {
+		return signing.Hash{}, err
+	}
+	document, err := client.GetRound(ctx, status.DecidedRound, 0)
+	return document.ConfigDigest, err
 }
 
 func formatMembers(members []genesis.Member, activity certificate.Activity) string {
