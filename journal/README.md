@@ -135,6 +135,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [client-master-weights](client-master-weights.md) | The master weights are the weights |
 | [client-step-accounting](client-step-accounting.md) | Each step is published, carried or reported |
 | [client-termination](client-termination.md) | SIGTERM in the client |
+| [client-termination-thread](client-termination-thread.md) | Why a thread of each rank publishes after SIGTERM |
 | [client-data-and-schedule](client-data-and-schedule.md) | One data order and one learning rate for all labs |
 
 ## Testing

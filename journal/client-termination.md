@@ -1,5 +1,7 @@
 # SIGTERM in the client
 
+This is the first design. Its way to observe the signal remains; [a thread of each rank](client-termination-thread.md) now publishes.
+
 ## Problem
 
 A pre-empted job lost its round, and one that waited for a round did not stop. The program may have its own handler, installed before or after the `Lab`.

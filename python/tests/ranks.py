@@ -39,10 +39,8 @@ def _run_rank(environment: dict[str, str], directory: Path, function: Callable[.
 
 
 @contextmanager
-def start_ranks(
-    node: Node, directory: Path, rank_count: int, function: Callable[..., Any], *arguments: object
-) -> Iterator[Callable[[], list[Any]]]:
-    """Yield a function that waits for the result of each rank. Only rank 0 has the URL and the token of `node`."""
+def create_environments(node: Node, rank_count: int) -> Iterator[list[dict[str, str]]]:
+    """Yield the variables of each rank. Only rank 0 has the URL and the token of `node`."""
     # As under torchrun, the parent serves the store, so no other socket can take its port.
     store = torch.distributed.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
     shared = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(store.port)}
@@ -51,6 +49,14 @@ def start_ranks(
     shared["GLOO_SOCKET_IFNAME"] = "lo0" if sys.platform == "darwin" else "lo"
     environments = [shared | {"RANK": str(rank), "LOCAL_RANK": str(rank)} for rank in range(rank_count)]
     environments[0] |= {"JINHOLLOW_API_URL": node.api_url, "JINHOLLOW_API_TOKEN": node.api_token}
-    with _CONTEXT.Pool(rank_count) as pool:
+    yield environments
+
+
+@contextmanager
+def start_ranks(
+    node: Node, directory: Path, rank_count: int, function: Callable[..., Any], *arguments: object
+) -> Iterator[Callable[[], list[Any]]]:
+    """Yield a function that waits for the result of each rank."""
+    with create_environments(node, rank_count) as environments, _CONTEXT.Pool(rank_count) as pool:
         results = [pool.apply_async(_run_rank, (entry, directory, function, arguments)) for entry in environments]
         yield lambda: [pickle.loads(result.get(TIMEOUT_SECONDS)) for result in results]

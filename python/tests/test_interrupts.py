@@ -68,6 +68,10 @@ class MemoryClient(jinhollow.Client):
         return ""
 
 
+def raise_worker_error(*_: object) -> None:
+    raise RuntimeError("DataLoader worker (pid 1) is killed by signal: Terminated. ")
+
+
 def run_job(
     cause: str, interrupted_call: tuple[str, str, int] | None, *, is_loading: bool
 ) -> tuple[list[float], list[tuple[str, str, int]]]:
@@ -86,7 +90,7 @@ def run_job(
             if calls[-1] == interrupted_call and "worker" not in cause:
                 signal.raise_signal(signal.SIGTERM)
             elif calls[-1] == interrupted_call:
-                raise RuntimeError("DataLoader worker (pid 1) is killed by signal: Terminated. ")
+                signal.raise_signal(signal.SIGCHLD)
 
     def start_tracing(*_: object) -> None:
         if float(model["weight"].detach()[0]) == -step_count:
@@ -99,6 +103,7 @@ def run_job(
 
     optimizer.register_step_post_hook(start_tracing)
     signal.signal(signal.SIGTERM, signal.SIG_DFL if cause == "worker" else lambda *_: sys.exit(0))
+    signal.signal(signal.SIGCHLD, raise_worker_error)
     lab = jinhollow.Lab(
         model, optimizer, client=client, steps_per_round=STEP_COUNT, overlap=is_loading, evaluate=lambda *_: None
     )
@@ -120,8 +125,10 @@ def restore_handler(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     monkeypatch.setattr("jinhollow.waiter.POLL_SECONDS", 0.01)
     monkeypatch.setattr("jinhollow.fragments.BLOCK_ELEMENTS", 2)
     watcher._remove_hooks()  # An earlier test may have left a Lab open.
+    child_handler = signal.getsignal(signal.SIGCHLD)
     yield
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.signal(signal.SIGCHLD, child_handler)
 
 
 @pytest.mark.parametrize(

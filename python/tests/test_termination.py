@@ -47,10 +47,10 @@ while True:
     print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
 def handle_signal(*_):
     global is_stopping
-    is_stopping = mode != "ignored_flag"
+    is_stopping = True
     if mode == "exit":
         sys.exit(0)
-if mode in ("exit", "flag", "ignored_flag", "blocked_with_flag"):
+if mode in ("exit", "flag", "ignored_flag"):
     signal.signal(signal.SIGTERM, handle_signal)
 lab = job.open_lab(None, steps_per_round=5 if mode.startswith("waiting") else None)
 if mode == "waiting_with_later_flag":
@@ -59,19 +59,22 @@ job.run_steps(4)
 print(os.getpid(), flush=True)
 if mode == "long_gap":
     time.sleep(1000)
-if mode.startswith("blocked"):  # Like a collective operation, this call releases the interpreter lock and never returns.
+if mode == "blocked":  # Like a collective operation, this call releases the interpreter lock and never returns.
     torch.futures.Future().wait()
 while not is_stopping and mode != "closing":
     job.run_steps(1)
     time.sleep(0.01)
+if mode == "ignored_flag":  # The client neither ends the process nor loses these steps silently.
+    time.sleep(4.5)
+    job.run_steps(3)
+    assert lab.dropped_step_count >= 2 and not lab.close()
 assert mode == "closing" or signal.getsignal(signal.SIGTERM) is handle_signal
 lab.close()
 """
 
 
-EXIT_CODES = dict.fromkeys(("default", "waiting", "closing", "long_gap", "ignored_flag"), EXIT_CODE)
-EXIT_CODES |= dict.fromkeys(("blocked", "blocked_with_flag"), EXIT_CODE)
-EXIT_CODES |= dict.fromkeys(("exit", "flag", "waiting_with_later_flag"), 0)
+EXIT_CODES = dict.fromkeys(("default", "waiting", "closing", "long_gap", "blocked"), EXIT_CODE)
+EXIT_CODES |= dict.fromkeys(("exit", "flag", "waiting_with_later_flag", "ignored_flag"), 0)
 
 
 def test_plain_loop_publishes_and_exits(start_network: StartNetwork) -> None:
@@ -267,6 +270,24 @@ def test_forked_worker_dies_of_its_own_signal(owner: object) -> None:
     worker.start()
     worker.join(TIMEOUT_SECONDS)
     assert worker.exitcode == -signal.SIGTERM and not watcher.poll_signal()
+
+
+FORK_SCRIPT = """
+import os, signal, sys
+# This hook precedes the client's.
+os.register_at_fork(after_in_child=lambda: signal.raise_signal(signal.SIGTERM))
+from jinhollow.termination import watcher
+
+watcher.add_owner(lambda: None)
+if not os.fork():
+    os._exit(0)
+print(os.waitstatus_to_exitcode(os.wait()[1]), watcher.poll_signal(), signal.pthread_sigmask(signal.SIG_BLOCK, []))
+"""
+
+
+def test_signal_to_starting_worker_does_not_reach_parent() -> None:
+    output = subprocess.check_output([sys.executable, "-c", FORK_SCRIPT], text=True, timeout=TIMEOUT_SECONDS)
+    assert output == f"{-signal.SIGTERM} False set()\n"
 
 
 @pytest.mark.quick

@@ -30,8 +30,9 @@ class CallbackLab(Lab):
         if not (self.is_step_order_known and self._optimizers.is_last_step_final):
             self.is_step_order_known = self.is_step_order_known or self._optimizers.learn_step_order()
             if self._state == _State.OPEN:
-                self._exchange.check_weights()
-            self._synchronize_or_record_end()
+                with self._lock.hold():
+                    self._exchange.check_weights()
+                    self._synchronize_or_record_end()
 
     def record_batch(self, batch: object) -> None:
         """Record the tokens of an int64 tensor, or of a mapping with "input_ids" except those that it masks."""

@@ -17,6 +17,7 @@ from torch import distributed
 from jinhollow import errors
 
 _HEARTBEAT_SECONDS = 1.0
+_POLL_INTERVAL = timedelta(seconds=0.1)
 _Value = TypeVar("_Value")
 _created_counts: Counter[tuple[int, ...]] = Counter()  # by the ranks of the group
 
@@ -107,11 +108,11 @@ class ControlGroup:
         """Return the `value` of each rank."""
         return [self.broadcast_object(value, rank) for rank in range(self.rank_count)]
 
-    def find_maxima(self, values: list[int], timeout: float | None = None) -> list[int]:
-        """Return the largest of any rank for each element. After `timeout` seconds, disconnect and return `values`."""
+    def find_maxima(self, values: list[int], is_expired: Callable[[], bool] | None = None) -> list[int]:
+        """Return the largest of any rank for each element. Once `is_expired()`, disconnect and return `values`."""
         if self.is_connected:
             message = torch.tensor(values, dtype=torch.int64, device="cpu")
-            self.is_connected = _wait_for_work(self._backend.allreduce([message], distributed.ReduceOp.MAX), timeout)
+            self.is_connected = _wait_for_work(self._backend.allreduce([message], distributed.ReduceOp.MAX), is_expired)
             return message.tolist() if self.is_connected else values
         return list(map(int, values))
 
@@ -222,8 +223,15 @@ class ControlGroup:
         return message
 
 
-def _wait_for_work(work: Any, timeout: float | None = None) -> bool:
-    """Like Work.wait, but signal handlers run meanwhile, and the result after `timeout` seconds is False."""
-    is_done = threading.Event()
-    work.get_future().add_done_callback(lambda _: is_done.set())
-    return is_done.wait(timeout) and work.wait()
+def _wait_for_work(work: Any, is_expired: Callable[[], bool] | None = None) -> bool:
+    """Like Work.wait, but signal handlers run meanwhile, and the result is False once `is_expired()`."""
+    # A callback of the work's future would abort the process if a peer exits while the interpreter finalizes.
+    while not work.is_completed():
+        try:
+            work.wait(_POLL_INTERVAL)
+        except RuntimeError as error:
+            if "Operation timed out!" not in str(error):
+                raise
+            if is_expired and is_expired():
+                return False
+    return bool(work.wait())

@@ -84,6 +84,11 @@ class _Write(NamedTuple):
     previous_base: Copy | None = None
 
 
+class _PlannedLoad(NamedTuple):
+    writes: dict[Piece, _Write]
+    bases: list[HostFile]
+
+
 @dataclass
 class _Job:
     """Writes that can be completed after an exception at any point, although a rebase cannot be repeated."""
@@ -152,6 +157,8 @@ class WeightExchange:
         self._bases: list[HostFile] = []
         self._backups: dict[int, HostFile] = {}  # by fragment
         self._job, self._load_number = _Job(), 0
+        self._held_copies: list[Copy] = []  # by fragment, the result of _read_piece from before an evaluation
+        self._skipped_loads: list[_PlannedLoad] = []
         self._local_tensors = LocalTensors(declared.local, self._control)
         self._monitor = WeightMonitor(trained)
         self._averaged_keys = [key for key, spec in declaration.specs.items() if spec.kind == Kind.AVERAGED]
@@ -177,7 +184,6 @@ class WeightExchange:
         return mode_hooks + self._masters.register_hooks() + self._local_tensors.register_hooks()
 
     def begin_step(self) -> None:
-        self._replicas.check_even_inputs()
         self._record_start()
 
     def end_step(self, step_count: int | None) -> None:
@@ -224,19 +230,35 @@ class WeightExchange:
         self._check_module(self._check_frozen_tensors)
         self._report_faults(must_wait=True)
         self._restore_averaged_tensors()
-        index, shards = round_number % len(self.fragments), self._get_shards()
+        index = round_number % len(self.fragments)
+        has_changed = self._control.call_deferred(self._copy_fragment, index, self.transfers.snapshot)
+        return self._control.raise_deferred_error(bool(has_changed))
 
-        def copy_fragment() -> bool:
-            base, has_changed = self._bases[index], False
-            for piece in self._list_own_pieces(index):
-                values = self._read_piece(piece, self._replicas.select_shard(piece, shards), base)
-                if not has_changed and piece.spec.kind == Kind.TRAINED:
-                    has_changed = not values.to(piece.dtype).equal(base.read_piece(piece, values.device))
-                self._snapshot.write_piece(piece, values)
-            self.transfers.snapshot_round = round_number
-            return has_changed
+    def has_accepted_weights(self) -> bool:
+        """Report whether read_snapshot would find the result of the last step, load or edit.
 
-        return self._control.raise_deferred_error(bool(self._control.call_deferred(copy_fragment)))
+        This method and the next three change no tensor and are no collective operations, so a thread that holds the
+        WeightLock may call them during a forward pass, a backward pass or an evaluation.
+        """
+        return bool(self._held_copies) or not (self._job.writes or self._monitor.has_changed())
+
+    def has_nonfinite_weights(self) -> bool:
+        return not self._held_copies and not all(map(is_finite, self.tensors.list_trained_parameters().values()))
+
+    def skip_load(self, load: Load) -> None:
+        """Make read_snapshot return what it would after `load`."""
+        if load.number != self._load_number:
+            self._skipped_loads.append(self._plan_writes(load, self._get_last_bases()))
+
+    def read_snapshot(self, round_number: int, is_checked: bool) -> bool:
+        """Like take_snapshot, but report only whether a parameter of this rank differs."""
+        self._check_frozen_tensors()
+        if self._held_copies or self._skipped_loads:  # They may refer to the last snapshot.
+            self.transfers.snapshot = HostFile()
+        has_changed = self._copy_fragment(round_number % len(self.fragments), self.transfers.snapshot)
+        if is_checked and not self.has_accepted_weights():
+            raise ModelMismatchError("the weights were changed outside the optimizer's step")
+        return has_changed
 
     def back_up_snapshot(self, round_number: int) -> bool:
         """Save the snapshot of a round to a file, and report whether every rank has."""
@@ -282,12 +304,16 @@ class WeightExchange:
         is_edited = self._control.find_maximum(self._is_edited)
         indexes = [index for index, source in enumerate(load.sources) if source != Source.BASE or is_edited]
         saved: list[Copy] = list(self._bases)
+        held = list(saved)
 
         def save_fragments(shards: Tensors) -> Callable[[], None]:
             for index in indexes:
-                saved[index] = self._snapshot if index == indexes[0] else HostFile()
+                saved[index] = held[index] = self._snapshot if index == indexes[0] else HostFile()
                 for piece in self._list_own_pieces(index):
                     saved[index].write_piece(piece, piece.read_shard(self._replicas.select_shard(piece, shards)))
+                if any(piece.spec.has_master for piece in self.fragments[index].pieces):
+                    held[index] = HostFile()
+                    self._copy_fragment(index, held[index])
             pieces = (piece for fragment in self.fragments for piece in fragment.pieces)
             return self._masters.save_pieces(piece for piece in pieces if self._control.rank in piece.ranks)
 
@@ -303,12 +329,14 @@ class WeightExchange:
         others = {
             key: value for key, value in (self.tensors.frozen | self.tensors.local).items() if not value.is_buffer
         }
+        self._held_copies = held
         try:
             with enter_evaluation_mode(
                 self._replicas.model, self._get_shared_tensors(), self.tensors.get_tensors(others)
             ):
                 yield
         finally:
+            self._held_copies = []
             self._run_job(self._job)
             self._control.call_deferred(restore_masters)
 
@@ -332,6 +360,29 @@ class WeightExchange:
         """Return `base` plus the training since its load. The result may be a view of `shard`."""
         values = self._masters.read_piece(piece, shard)
         return values + _compute_rounding_error(piece, base, shard.device) if piece in self._rounded_pieces else values
+
+    def _get_last_bases(self) -> list[HostFile]:
+        return self._skipped_loads[-1].bases if self._skipped_loads else self._bases
+
+    def _copy_fragment(self, index: int, target: Copy) -> bool:
+        """Write the trained values after all skipped loads, and report whether a parameter differs from its base."""
+        shards, base, has_changed = self._get_shards(), self._get_last_bases()[index], False
+        for piece in self._list_own_pieces(index):
+            if self._held_copies:
+                values = self._held_copies[index].read_piece(piece).clone()
+            else:
+                values = self._read_piece(piece, self._replicas.select_shard(piece, shards), self._bases[index])
+            for write in (load.writes[piece] for load in self._skipped_loads if piece in load.writes):
+                if write.origin and supports_arithmetic(values):
+                    values = _rebase_piece(piece, values, write.origin, write.source).clone()
+                else:
+                    values = write.source.read_piece(piece).clone()
+            if piece.spec.kind == Kind.AVERAGED and not is_finite(values):
+                values = base.read_piece(piece)
+            if not has_changed and piece.spec.kind == Kind.TRAINED:
+                has_changed = not values.to(piece.dtype).equal(base.read_piece(piece, values.device))
+            target.write_piece(piece, values)
+        return has_changed
 
     def _is_stalled(self, trained: Tensors) -> bool:
         if self._step_time is None:  # The first step has longer, since it may include a compilation.
@@ -474,16 +525,21 @@ class WeightExchange:
             self._masters.accept_edits()
 
     def _plan_load(self, load: Load) -> None:
-        bases, writes = list(map(self.transfers.get_file, load.base_numbers)), []
+        writes, bases = self._plan_writes(load, self._bases)
         self._backups = {index: backup for index, backup in self._backups.items() if load.backup_flags[index]}
+        self._job, self._bases, self._load_number = _Job(list(writes.values())), bases, load.number
+        self._skipped_loads = []
+
+    def _plan_writes(self, load: Load, previous_bases: Sequence[Copy]) -> _PlannedLoad:
+        bases, writes = list(map(self.transfers.get_file, load.base_numbers)), dict[Piece, _Write]()
         for index, source in enumerate(load.sources):
             copy = self._backups[index] if source == Source.BACKUP else bases[index]
-            origin: Copy | None = self._snapshot if source == Source.STEPS_SINCE_SNAPSHOT else None
-            origin = self._bases[index] if source == Source.STEPS_SINCE_PREVIOUS_BASE else origin
-            previous_base = self._bases[index] if origin else None
+            origin: Copy | None = self.transfers.snapshot if source == Source.STEPS_SINCE_SNAPSHOT else None
+            origin = previous_bases[index] if source == Source.STEPS_SINCE_PREVIOUS_BASE else origin
+            previous_base = previous_bases[index] if origin else None
             pieces = [] if source == Source.OWN else self.fragments[index].pieces
-            writes += [_Write(piece, copy, origin, bases[index], previous_base) for piece in pieces]
-        self._job, self._bases, self._load_number = _Job(writes), bases, load.number
+            writes |= {piece: _Write(piece, copy, origin, bases[index], previous_base) for piece in pieces}
+        return _PlannedLoad(writes, bases)
 
     def _run_job(self, job: _Job) -> None:
         if job.writes:

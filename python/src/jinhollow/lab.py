@@ -6,7 +6,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from types import TracebackType
@@ -17,6 +17,7 @@ from torch import nn
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
+from jinhollow.control import ControlGroup
 from jinhollow.dataset import RoundDataset
 from jinhollow.errors import FinalError
 from jinhollow.exchange import Load, ModelOptions, WeightExchange
@@ -25,6 +26,7 @@ from jinhollow.masters import MasterLookup
 from jinhollow.messages import Recipe, Round, RoundResult
 from jinhollow.optimizers import Optimizers
 from jinhollow.probe import Probe, Scorer
+from jinhollow.publisher import Publisher
 from jinhollow.recipe import check_commitment, check_recipe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import logger
@@ -35,12 +37,13 @@ from jinhollow.synchronizer import Synchronizer
 from jinhollow.termination import Interruption, exit_process, watcher
 from jinhollow.transfers import Transfers
 from jinhollow.waiter import wait_until_current
+from jinhollow.weightlock import Holder, WeightLock
 from jinhollow.weightstate import Contents
 
 # A rank whose evaluation has failed waits this long for the others, which may be inside a collective operation of it.
 _EVALUATION_ERROR_SECONDS = 30.0
-# The time that a program's own handler has to stop the loop. That of transformers waits 3 s before its checkpoint.
-_HANDLER_SECONDS = 4.0
+# After SIGTERM, close() waits this long for the other ranks, whose loops may have seen the signal a step later.
+_CLOSE_MEETING_SECONDS = 3.0
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
 Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
@@ -50,7 +53,7 @@ class _State(enum.Enum):
     OPEN = enum.auto()
     TERMINATING = enum.auto()
     TERMINATED = enum.auto()
-    """SIGTERM has closed the Lab. Its hooks remain, to stop a loop that continues."""
+    """SIGTERM has closed the Lab. Its hooks remain, to count the steps of a loop that continues."""
     DETACHED = enum.auto()
 
 
@@ -179,8 +182,10 @@ class Lab:
         self._transfers: Transfers | None = None
         self._load: Load | None = None  # until it is complete
         self._state, self._activity = _State.OPEN, _Activity.NONE
-        self._exit_time, self._has_dropped_last_steps = 0.0, False
-        watcher.add_owner(self._close_after_signal)
+        self._has_dropped_last_steps, self._late_step_count, self._is_exiting = False, 0, False
+        self._lock = WeightLock(self._control)
+        self._publisher: Publisher | None = None
+        watcher.add_owner(self._is_publishing)
         try:
             waiter = wait_until_current(self._control, client)
             recipe_hash = self._control.call_on_leader(
@@ -213,11 +218,13 @@ class Lab:
                 self._leader = Leader(Schedule(options, len(fragments)), synchronizer)
             trained = self._exchange.tensors.list_trained_parameters()
             self._probe = Probe(trained, fragments, replicas, scorer) if probe else None
-            self._synchronize()
+            with self._lock.hold():
+                self._publisher = Publisher(self._control, self._lock, self._exchange, self._leader, self._take_report)
+                self._synchronize()
             if self._state == _State.TERMINATED:
                 exit_process()
         except BaseException:
-            self.abort()
+            self._exit_after_error()
             raise
         atexit.register(self._close_at_exit)
         self._hooks += self._exchange.register_hooks()
@@ -227,6 +234,7 @@ class Lab:
             self._end_step,
             on_divergence,
             on_gradients=self._record_gradients,
+            before_closure=self._begin_closure,
             observes_forward=not replicas.is_pipeline,
         )
 
@@ -263,12 +271,14 @@ class Lab:
         if self._leader:
             self._leader.synchronizer.reporter.report_loss(self.round - 1, validation_loss=float(loss))
 
-    def edit_weights(self) -> AbstractContextManager[None]:
+    @contextmanager
+    def edit_weights(self) -> Iterator[None]:
         """Return a block without gradients in which the loop may change the trained weights, as to clamp or prune them.
 
         The change is part of the next update. Anywhere else outside a step, it raises ModelMismatchError.
         """
-        return self._exchange.edit_weights()
+        with self._lock.hold_for_edit(), self._exchange.edit_weights():
+            yield
 
     def run_step(self, step: Callable[[], object]) -> None:
         """Call `step` and count it as one optimizer step. It is for a step that runs no hooks, as in a CUDA graph."""
@@ -290,7 +300,7 @@ class Lab:
         """
         if self._activity != _Activity.EVALUATION:
             try:
-                if self._state == _State.OPEN:
+                if self._state == _State.OPEN and self._acquire_for_close():
                     self._exchange.check_weights()
                     self._call_leader(Leader.begin_close)
                     self._synchronize()
@@ -301,7 +311,21 @@ class Lab:
         return self.has_certified_weights and not self._has_dropped_last_steps
 
     def abort(self) -> None:
-        """Detach from the model, the optimizer and the node at once, and leave the weights as they are."""
+        """Detach from the model, the optimizer and the node, and leave the weights as they are.
+
+        It publishes nothing, unless SIGTERM has arrived.
+        """
+        with ExitStack() as stack:  # A signal's handler may raise in each call.
+            stack.callback(self._detach)
+            if self._publisher:
+                stack.callback(self._publisher.stop)
+            self._lock.abandon()
+
+    def _detach(self) -> None:
+        if self._publisher:
+            self._publisher.stop()  # A handler's exception may have preceded the wait of the first call.
+        if self._is_exiting:  # Otherwise the signal gets its default action.
+            watcher.acknowledge_signal()
         self._warn_of_unpublished_steps()
         self._state = _State.DETACHED
         atexit.unregister(self._close_at_exit)
@@ -311,7 +335,7 @@ class Lab:
             self._leader.synchronizer.stop()
         if self._transfers:
             self._transfers.stop()
-        watcher.remove_owner(self._close_after_signal)
+        watcher.remove_owner(self._is_publishing)
 
     def __enter__(self) -> Self:
         return self
@@ -325,84 +349,100 @@ class Lab:
             self._exit_after_error()
 
     def _close_at_exit(self) -> None:
-        if watcher.poll_signal():  # Otherwise a later atexit handler may call close().
+        if self._is_signalled():  # Otherwise a later atexit handler may call close().
             self._exit_after_error()
         self._warn_of_unpublished_steps()
 
     def _warn_of_unpublished_steps(self) -> None:
+        if self._leader and self._state != _State.DETACHED and self._late_step_count:
+            logger.warning("round %d: dropping %d steps that followed SIGTERM", self.round, self._late_step_count)
         if self._leader and self._state != _State.DETACHED and (step_count := self._leader.schedule.weights.step_count):
             logger.warning(
                 "round %d: %d steps are not published, because close() was not called", self.round, step_count
             )
 
     def _exit_after_error(self) -> None:
-        try:
-            self._close_after_signal()
-        except (SystemExit, RuntimeError) as error:
-            # A repeated SIGTERM, or one that has killed a DataLoader's workers, raises wherever this thread is.
-            if isinstance(error, RuntimeError) and not str(error).startswith("DataLoader worker"):
-                raise
-            self._exit_after_error()
-        finally:
-            self.abort()
+        self._is_exiting = True
+        self.abort()
 
-    def _close_after_signal(self) -> None:
-        """If SIGTERM has arrived, publish without the other ranks, which an exception may have left out of step."""
-        if self._state not in (_State.OPEN, _State.TERMINATING) or not watcher.poll_signal():
-            return
-        watcher.acknowledge_signal()
-        self._control.is_connected = False
-        if not (self._leader or (self._hooks and self._exchange.transfers.is_relayed)):
-            return
-        if self._activity == _Activity.STEP or self._load:
-            self._exchange.end_step(0)  # The interrupted step or load has changed the weights.
-        if self._leader:
-            self._state = _State.OPEN  # An interrupted termination starts again.
-            return self._run_actions()
-        self._state = _State.TERMINATING
-        if self._load:
-            self._load_model()
-        if self.published_round < self.round == self._loaded_round:  # Rank 0 may ask for it.
-            self._exchange.check_weights()
-            self._exchange.take_snapshot(self.round)
-        self._exchange.transfers.stop()
+    def _is_signalled(self) -> bool:
+        return self._publisher.is_signalled if self._publisher else watcher.poll_signal()
+
+    def _is_publishing(self) -> bool:
+        return bool(self._publisher and self._publisher.is_running)
+
+    def _acquire_for_close(self) -> bool:
+        """Report whether all ranks have called close(). After SIGTERM, it needs no other rank."""
+        publisher, start_time = self._publisher, time.monotonic()
+        assert publisher
+
+        def is_expired() -> bool:
+            deadline = max(start_time, publisher.end_time) + _CLOSE_MEETING_SECONDS
+            return publisher.is_signalled and time.monotonic() >= deadline
+
+        try:
+            self._lock.acquire(Holder.CLIENT, is_expired)
+        except RuntimeError:  # A rank has exited.
+            if not publisher.is_signalled:
+                raise
+            return False
+        return self._control.is_connected or self._control.rank_count == 1 or not publisher.is_signalled
 
     def _begin_step(self) -> None:
         if self._activity != _Activity.RUN_STEP and self._state == _State.OPEN:
+            self._replicas.check_even_inputs()
+            self._lock.acquire(Holder.OPTIMIZER)
             self._exchange.begin_step()
             self._activity = _Activity.STEP
 
+    def _begin_closure(self) -> None:
+        if self._activity == _Activity.STEP:  # Lightning's has the forward and the backward pass.
+            self._lock.release()
+
     def _record_gradients(self) -> None:
-        if self._probe and self._activity == _Activity.STEP and self._state == _State.OPEN:
-            self._probe.record_step()
+        if self._activity == _Activity.STEP and self._state == _State.OPEN:
+            self._lock.acquire(Holder.OPTIMIZER)
+            if self._probe:
+                self._probe.record_step()
 
     def _end_step(self, step_count: int | None) -> None:
         if self._activity == _Activity.RUN_STEP:
             return
         self._has_loaded_certified_weights = False
-        if self._state == _State.OPEN:
-            self._exchange.end_step(step_count)
-            self._call_leader(Leader.record_step, step_count)
-        self._activity = _Activity.NONE
-        if step_count is not None:
-            self._end_iteration()
+        try:
+            if self._state == _State.OPEN:
+                self._exchange.end_step(step_count)
+                self._lock.acquire(Holder.CLIENT)
+                self._call_leader(Leader.record_step, step_count)
+            elif self._state == _State.TERMINATED and step_count:
+                self._drop_late_steps(step_count)
+            self._activity = _Activity.NONE
+            if step_count is not None:
+                self._end_iteration()
+        finally:
+            self._lock.release()
+
+    def _drop_late_steps(self, step_count: int) -> None:
+        if self._leader and not self._late_step_count:
+            logger.warning("round %d: SIGTERM has closed the Lab, so no further step is published", self.round)
+        self._late_step_count += step_count
+        self.dropped_step_count += step_count
+        self._has_dropped_last_steps = True
 
     def _end_iteration(self) -> None:
         self._synchronize()
 
     def _synchronize(self) -> None:
+        """The caller holds the lock."""
         if self._state == _State.OPEN:
             self._run_actions()
             if self._state != _State.OPEN and watcher.has_default_action:
-                watcher.remove_owner(self._close_after_signal)
+                watcher.remove_owner(self._is_publishing)
                 exit_process()
-        elif self._state == _State.TERMINATED and self._control.find_maximum(time.monotonic() >= self._exit_time):
-            exit_process()
 
     def _run_actions(self) -> None:
         action = Action.WAIT
         while action != Action.CONTINUE:
-            watcher.record_progress()
             timings = self._timings.setdefault(self.round, Timings())
             start_time = time.monotonic()
             action = self._receive_action()
@@ -422,13 +462,15 @@ class Lab:
             self._state = _State.TERMINATED
             if self._leader:
                 self._leader.synchronizer.stop(timeout=1)
-            watcher.end_termination()
 
     def _receive_action(self) -> Action:
         if self._raise_deferred_error() and self._state == _State.OPEN:
-            logger.warning("round %d: received SIGTERM; publishing the last steps and stopping", self.round)
+            assert self._publisher
+            self._lock.release()
+            self._publisher.run_to_end()
+            self._lock.acquire(Holder.CLIENT)
             watcher.acknowledge_signal()
-            self._state, self._exit_time = _State.TERMINATING, time.monotonic() + _HANDLER_SECONDS
+            self._state = _State.TERMINATING
             self._exchange.check_weights()
             self._call_leader(Leader.begin_termination)
         action = self._call_leader(Leader.choose_action)
@@ -447,7 +489,7 @@ class Lab:
     def _raise_deferred_error(self) -> bool:
         """Return whether any rank has received SIGTERM."""
         try:
-            return self._control.raise_deferred_error(watcher.poll_signal())
+            return self._control.raise_deferred_error(self._is_signalled())
         except Exception as error:
             # These follow a complete load.
             self._has_loaded_certified_weights &= isinstance(error, FinalError)
@@ -463,11 +505,14 @@ class Lab:
     def _publish_update(self) -> None:
         self._control.call_deferred(self._check_selected_shard)
         has_changed = self._exchange.take_snapshot(self.round)
-        sums = self._control.compute_sums([float(self._loss_sum), self._loss_count, float(self._token_count)])
-        loss = sums[0] / sums[1] if sums[1] else math.nan
-        report = {"training_loss": loss} if math.isfinite(loss) else {}
-        self._call_leader(Leader.submit_snapshot, has_changed, report | {"tokens": sums[2]})
+        self._call_leader(Leader.submit_snapshot, has_changed, self._take_report(self._control))
+
+    def _take_report(self, control: ControlGroup) -> dict[str, float]:
+        """Return the metadata of an update, and start that of the next one."""
+        sums = control.compute_sums([float(self._loss_sum), self._loss_count, float(self._token_count)])
         self._clear_report()
+        loss = sums[0] / sums[1] if sums[1] else math.nan
+        return ({"training_loss": loss} if math.isfinite(loss) else {}) | {"tokens": sums[2]}
 
     def _clear_report(self) -> None:
         self._loss_sum, self._loss_count, self._token_count = 0.0, 0, 0
@@ -537,9 +582,17 @@ class Lab:
         with self._exchange.hold_certified_weights(load):
             try:
                 with self._share_evaluation_error():
+                    self._lock.release()
                     metrics = _convert_evaluation(evaluate(self._model, self.round - 1))
             except BaseException as raised:  # noqa: BLE001 - The caller raises it.
                 error = raised
+                self._control.is_connected &= isinstance(raised, Exception)
+            while True:  # The weights cannot return without the lock.
+                try:
+                    self._lock.acquire(Holder.CLIENT)
+                    break
+                except BaseException as raised:  # noqa: BLE001 - The caller raises it.
+                    error, self._control.is_connected = error or raised, False
         if metrics and self._leader and not self._control.has_deferred_error:
             if name := next(filter(metrics.__contains__, _LOSS_NAMES), None):
                 self.report_validation_loss(metrics[name])
@@ -549,15 +602,16 @@ class Lab:
     @contextmanager
     def _share_evaluation_error(self) -> Iterator[None]:
         """Raise an exception of any rank's block on all, before any starts a collective operation of the training."""
-        self._activity, watcher.is_evaluating = _Activity.EVALUATION, True
+        self._activity, watcher.is_interruptible = _Activity.EVALUATION, self._control.rank_count == 1
         try:
             yield
         except BaseException as error:
             self._control.is_connected &= isinstance(error, Exception)
             if self._control.is_connected:
                 logger.error("round %d: evaluate has failed on rank %d: %r", self.round, self._control.rank, error)
+            deadline = time.monotonic() + _EVALUATION_ERROR_SECONDS
             try:
-                failed_rank = self._control.find_maxima([self._control.rank], _EVALUATION_ERROR_SECONDS)[0]
+                failed_rank = self._control.find_maxima([self._control.rank], lambda: time.monotonic() >= deadline)[0]
             except RuntimeError:  # The job's own timeout is shorter, and must not hide `error`.
                 self._control.is_connected, failed_rank = False, 0
             self._replicas.reset_iteration()
@@ -567,7 +621,7 @@ class Lab:
         else:
             self._control.raise_if_any_rank_failed(None)
         finally:
-            self._activity, watcher.is_evaluating = _Activity.NONE, False
+            self._activity, watcher.is_interruptible = _Activity.NONE, False
 
     def _log_results(self) -> None:
         results = self._leader.schedule.view.results if self._leader else ()

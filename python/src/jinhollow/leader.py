@@ -12,7 +12,7 @@ _WAIT_SECONDS = 0.1
 
 
 class Leader:
-    """Only the training thread calls it."""
+    """Only the thread that holds the WeightLock calls it."""
 
     def __init__(self, schedule: Schedule, synchronizer: Synchronizer) -> None:
         self.schedule, self.synchronizer = schedule, synchronizer
@@ -26,8 +26,6 @@ class Leader:
 
     def begin_termination(self) -> None:
         self.schedule.begin_termination(time.monotonic())
-        if self.schedule.submission:  # An exception may have interrupted submit_snapshot. A duplicate is ignored.
-            self.synchronizer.submit_snapshot(self.schedule.submission)
 
     def choose_action(self) -> Action:
         """Return what to do next, after blocking for at most _WAIT_SECONDS."""

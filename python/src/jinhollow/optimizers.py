@@ -18,6 +18,7 @@ from jinhollow.masters import is_builtin
 from jinhollow.reporter import logger
 from jinhollow.scalers import OverflowCounter, register_scaler_hook
 from jinhollow.tensors import HostCopy, get_local_shard, get_shape, is_finite
+from jinhollow.termination import watcher
 
 # An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
 # critic steps of a GAN, between which a load could invalidate a retained autograd graph.
@@ -78,6 +79,7 @@ class Optimizers:
         on_divergence: Callable[[], None] = lambda: None,
         *,
         on_gradients: Callable[[], None] = lambda: None,
+        before_closure: Callable[[], None] = lambda: None,
         observes_forward: bool = True,
     ) -> list[RemovableHandle]:
         """Call `before_step` and `after_step` exactly once around each step of each root.
@@ -85,9 +87,10 @@ class Optimizers:
         `after_step` gets None if a later optimizer's step completes the iteration, and otherwise the number of steps to
         count, which is 0 if GradScaler or the loop has skipped the step. The latter needs `observes_forward`.
         `on_divergence` is called if GradScaler skips the steps at any scale. `on_gradients` is called before an
-        optimizer uses its gradients: after `before_step`, or after each call of the step's closure.
+        optimizer uses its gradients: after `before_step`, or after each call of the step's closure. `before_closure` is
+        called before a closure that is known to precede all changes of the weights.
         """
-        observer = _StepObserver(self, before_step, after_step, on_divergence, on_gradients)
+        observer = _StepObserver(self, before_step, after_step, on_divergence, on_gradients, before_closure)
         handles = [handle for member in self.members for handle in observer.register_hooks(member)]
         if observes_forward:  # A ScriptModule runs this hook, but overrides the method with one that raises.
             hook = _ForwardHook(self._model, observer.record_forward)
@@ -135,9 +138,10 @@ class _StepObserver:
         after_step: Callable[[int | None], None],
         on_divergence: Callable[[], None],
         on_gradients: Callable[[], None],
+        before_closure: Callable[[], None],
     ) -> None:
         self._optimizers, self._before_step, self._after_step = optimizers, before_step, after_step
-        self._on_divergence, self._on_gradients = on_divergence, on_gradients
+        self._on_divergence, self._on_gradients, self._before_closure = on_divergence, on_gradients, before_closure
         self._member_ids = set(map(id, optimizers.members))
         hooked = filter(_has_hooks, optimizers.members)
         self._step_codes = {type(member).step.__code__ for member in hooked} | {_call_wrapped_method.__code__}
@@ -161,6 +165,7 @@ class _StepObserver:
 
     def record_forward(self) -> None:
         """Treat a forward pass as a skipped step if the loop has stopped stepping, as it may for a non-finite loss."""
+        watcher.install_hooks()
         if self._open_members is None and not _is_capturing() and not _is_in_backward():
             self._forward_count += 1
             if self._forward_count > self._forward_limit and self._optimizers.is_stalled():
@@ -188,9 +193,12 @@ class _StepObserver:
         if not callable(closure):
             self._on_gradients()
             return None
+        is_first = is_builtin(arguments[0]) and not isinstance(arguments[0], torch.optim.LBFGS)
 
         @functools.wraps(closure)  # An optimizer may read the closure's attributes.
         def call_closure(*closure_arguments: object, **closure_options: object) -> Any:
+            if is_first:
+                torch.compiler.disable(self._before_closure)()
             loss = closure(*closure_arguments, **closure_options)
             torch.compiler.disable(self._on_gradients)()
             return loss

@@ -152,12 +152,19 @@ class Schedule:
         self.weights.end_load()
 
     def begin_close(self, now: float) -> None:
+        if self._termination_time < math.inf:
+            return
         self._dropped_counts = [fragment.dropped_step_count for fragment in self.weights.fragments]
         # A loop that ends at the step that loads a round has asked for no work in that round.
         self.phase, self._close_time = Phase.CLOSING if self._has_round_work else Phase.DRAINING, now
 
     def begin_termination(self, now: float) -> None:
-        """Like begin_close, which it may follow, but publish all steps and do not wait for their round."""
+        """Like begin_close, which it may follow, but publish all steps and do not wait for their round.
+
+        A call after the end repeats the last load, which drops any later steps.
+        """
+        if self.phase == Phase.CLOSED and self.view.round:
+            self.weights.start_final_load()
         self._dropped_counts = self._dropped_counts or [one.dropped_step_count for one in self.weights.fragments]
         self._close_time, self._termination_time = min(now, self._close_time), now
         if self.phase in (Phase.TRAINING, Phase.ENDING):
@@ -298,7 +305,7 @@ class Schedule:
                 return Action.BACK_UP
             ending, is_rolled_back = self._classify_ending(view), view.round.rollback_round >= self.round.number
             self.follows_refusal, index = self._was_refused(view), self.round.fragment_index
-        # A signal handler's exception must find either the whole transition or none of it.
+        # KeyboardInterrupt must find either the whole transition or none of it.
         weights, update = copy.deepcopy(self.weights), Update.FOREIGN if view.round.was_published else Update.PENDING
         is_restored = self.view.round and (weights.contents == Contents.INVALID or ending == Ending.DISCARDED)
         if is_rolled_back and self._has_moved_model(view):  # The rollback is that of a later round.

@@ -1,42 +1,47 @@
-"""Observes SIGTERM without replacing a handler of the program, and bounds the time from there to the process's exit.
+"""Observes SIGTERM, defers the program's handlers while the weights change, and ends a process that has no handler.
 
 The interpreter writes the number of each signal that has a Python handler to the wakeup socket, also while the main
-thread is in native code. So a handler is installed only where the signal has its default action, and the program may
+thread is in native code. So a handler stays installed only where the signal has its default action, and the program may
 install its own at any time. A watchdog thread reads the socket, and reaches the main thread with SIGURG.
 """
 
-import atexit
-import gc
 import math
 import os
 import signal
 import socket
 import threading
 import time
-import weakref
 from collections.abc import Callable
-from contextlib import suppress
-from typing import NoReturn
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+from types import FrameType
+from typing import Any, NoReturn
 
 EXIT_CODE = 128 + signal.SIGTERM
-# The time that a step has to notice the signal. The rest of 10 s is for the next round and the process's exit.
+POLL_SECONDS = 0.1
+# The time that the main thread has to reach a step, before it is interrupted wherever it is.
 _INTERRUPT_SECONDS = 3.0
-# The watchdog takes over after this time without progress, and ends the process after as much again.
-_STALL_SECONDS = 4.0
-# A program with its own handler may save a checkpoint once its main thread returns, so it has longer.
-_HANDLER_STALL_SECONDS = 6.0
-_POLL_SECONDS = 0.1
+# The further time that it has to return from native code.
+_NATIVE_SECONDS = 2.0
+# Nothing waits for a publication that has made no progress for this long, as on a GPU that hangs.
+_STALL_SECONDS = 10.0
 _SIGNALS = (signal.SIGTERM, signal.SIGURG) if os.name == "posix" else ()
+# A DataLoader's handler of SIGCHLD raises if SIGTERM to the process group has killed its workers.
+_DEFERRED_SIGNALS = (signal.SIGTERM, signal.SIGCHLD) if _SIGNALS else ()
 
 
 class Interruption(SystemExit):
-    """Raised in a program with a handler whose main thread has not noticed SIGTERM in time."""
+    """Raised in a main thread that has not reached a step in time, unless the signal has its default action."""
 
 
 def exit_process() -> NoReturn:
-    """Raise SystemExit, and skip the interpreter's last collections, which take seconds once PyTorch is loaded."""
-    atexit.register(gc.freeze)
+    watcher.acknowledge_signal()
     raise SystemExit(EXIT_CODE)
+
+
+def _is_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()
 
 
 class _WakeupSocket:
@@ -45,20 +50,32 @@ class _WakeupSocket:
     def __init__(self) -> None:
         self.signal_time = math.inf
         """The time at which SIGTERM was first observed."""
-        self._previous_descriptor = -1
+        self.install_count = 0
+        """It exceeds 1 once the program has replaced the descriptor, as an event loop with a signal handler does."""
+        self._previous: tuple[int, os.stat_result] | None = None
         self._reader, self._writer = socket.socketpair()
         for end in (self._reader, self._writer):
             end.setblocking(False)
-            # A descriptor that is closed during another thread's poll could be reused before that thread reads it.
-            weakref.finalize(self, end.close).atexit = False
+
+    def __del__(self) -> None:
+        """A descriptor that is closed during another thread's poll could be reused before that thread reads it."""
+        self._reader.close()
+        self._writer.close()
 
     def install_descriptor(self) -> None:
-        self._previous_descriptor = signal.set_wakeup_fd(self._writer.fileno(), warn_on_full_buffer=False)
+        previous = signal.set_wakeup_fd(self._writer.fileno(), warn_on_full_buffer=False)
+        if previous != self._writer.fileno():
+            self.install_count, self._previous = self.install_count + 1, None
+            with suppress(OSError):  # It is -1, or closed.
+                self._previous = previous, os.fstat(previous)
 
     def restore_descriptor(self) -> None:
-        if (descriptor := signal.set_wakeup_fd(-1)) >= 0:
-            with suppress(OSError, ValueError):  # The previous descriptor may have been closed.
-                signal.set_wakeup_fd(self._previous_descriptor if descriptor == self._writer.fileno() else descriptor)
+        descriptor = signal.set_wakeup_fd(-1)
+        with suppress(OSError, ValueError):
+            signal.set_wakeup_fd(self._find_previous() if descriptor == self._writer.fileno() else descriptor)
+
+    def record_signal(self) -> None:
+        self.signal_time = min(self.signal_time, time.monotonic())
 
     def read_signals(self) -> None:
         with suppress(OSError):
@@ -66,22 +83,41 @@ class _WakeupSocket:
             # exception of a handler that runs as recv returns would discard it.
             for flags in (socket.MSG_PEEK, 0):
                 if signal.SIGTERM in (numbers := self._reader.recv(4096, flags)):
-                    self.signal_time = min(self.signal_time, time.monotonic())
-            if self._previous_descriptor >= 0:  # An event loop dispatches its handlers from these bytes.
-                os.write(self._previous_descriptor, numbers)
+                    self.record_signal()
+            os.write(self._find_previous(), numbers)  # An event loop dispatches its handlers from these bytes.
+
+    def _find_previous(self) -> int:
+        """Return the descriptor that this one has replaced, or -1 if its number now belongs to another file."""
+        previous = self._previous
+        return previous[0] if previous and os.path.samestat(previous[1], os.fstat(previous[0])) else -1
+
+
+@dataclass(frozen=True)
+class _HandlerProxy:
+    """Stands in for a handler of the program."""
+
+    handler: Callable[[int, FrameType | None], Any]
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        watcher.dispatch_signal(number, partial(self.handler, number, frame))
+
+
+def _get_handler(number: int) -> object:
+    handler = signal.getsignal(number)
+    return handler.handler if isinstance(handler, _HandlerProxy) else handler
 
 
 class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
     _owners: set[Callable[[], object]]
-    _progress_time: float | None
+    _deferred_calls: list[Callable[[], object]]
 
     def __init__(self) -> None:
         self.framework_handler: object = None
         """A handler that only a framework has installed, and that therefore counts as the default action."""
-        self.is_evaluating = False
-        """If set, the main thread is interrupted whatever handler the program has."""
+        self.is_interruptible = False
+        """If set, the main thread catches Interruption, so it gets that whatever handler the program has."""
         self._socket: _WakeupSocket | None = None
         self._remove_hooks()
 
@@ -91,43 +127,60 @@ class _Watcher:
         return signal.getsignal(signal.SIGTERM) == self._handle_signal
 
     @property
+    def is_stalled(self) -> bool:
+        """Whether record_progress has not been called for a long time, all of it after this process's signal."""
+        start_time = max(self._progress_time, self._signal_time if self._signal_time < math.inf else -math.inf)
+        return time.monotonic() >= start_time + _STALL_SECONDS
+
+    @property
     def _signal_time(self) -> float:
         return wakeup_socket.signal_time if (wakeup_socket := self._socket) else math.inf
 
     @property
-    def _may_interrupt(self) -> bool:
-        is_framework_handler = signal.getsignal(signal.SIGTERM) is self.framework_handler
-        return self.has_default_action or is_framework_handler or self.is_evaluating
+    def _may_exit(self) -> bool:
+        return self.has_default_action or _get_handler(signal.SIGTERM) is self.framework_handler
 
-    def add_owner(self, close_owner: Callable[[], object]) -> None:
-        """If the main thread stalls after the signal, another thread calls `close_owner`, and the process ends."""
-        if threading.current_thread() is not threading.main_thread() or not _SIGNALS:
+    @property
+    def _must_interrupt(self) -> bool:
+        if self._is_acknowledged or time.monotonic() < self._signal_time + _INTERRUPT_SECONDS:
+            return False
+        is_publishing = any(has_work() for has_work in list(self._owners)) and not self.is_stalled
+        return (self._may_exit or self.is_interruptible) and not is_publishing
+
+    def add_owner(self, has_work: Callable[[], object]) -> None:
+        """After the signal, the main thread is not interrupted while `has_work()` is true and progress is recorded."""
+        if not _is_main_thread() or not _SIGNALS:
             return
         if not self._owners:
             self._remove_hooks()
             self._socket = _WakeupSocket()
-            self._socket.install_descriptor()
             threading.Thread(
                 target=self._run_watchdog, args=(self._socket,), name="jinhollow-sigterm", daemon=True
             ).start()
-        for number in _SIGNALS:
-            if signal.getsignal(number) == signal.SIG_DFL:
-                signal.signal(number, self._handle_signal)
-        self._owners.add(close_owner)
+        self._owners.add(has_work)
+        self.install_hooks()
 
-    def remove_owner(self, close_owner: Callable[[], object]) -> None:
-        if close_owner not in self._owners:
+    def remove_owner(self, has_work: Callable[[], object]) -> None:
+        if has_work not in self._owners:
             return
         is_unhandled = self.poll_signal() and self.has_default_action and not self._is_acknowledged
-        self._owners.discard(close_owner)
+        self._owners.discard(has_work)
         if self._owners:
             return
-        if threading.current_thread() is threading.main_thread():
+        if _is_main_thread():
             self._remove_hooks()
         elif wakeup_socket := self._socket:
             wakeup_socket.signal_time = math.inf
         if is_unhandled:
             signal.raise_signal(signal.SIGTERM)
+
+    def install_hooks(self) -> None:
+        """Call it often. An event loop that closes removes the descriptor, and sets its signals to SIG_DFL."""
+        if _is_main_thread() and self._owners and self._socket:
+            self._socket.install_descriptor()
+            for number in _SIGNALS:
+                if signal.getsignal(number) == signal.SIG_DFL:
+                    signal.signal(number, self._handle_signal)
 
     def poll_signal(self) -> bool:
         """Report whether SIGTERM has arrived."""
@@ -135,70 +188,114 @@ class _Watcher:
             wakeup_socket.read_signals()
         return self._signal_time < math.inf
 
+    def forward_signal(self) -> None:
+        """Send SIGTERM to this process unless it has arrived."""
+        if self._owners and not self.poll_signal():
+            signal.raise_signal(signal.SIGTERM)
+            signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGURG)  # It may be asleep.
+
     def acknowledge_signal(self) -> None:
-        """Promise to call record_progress regularly, until end_termination or remove_owner."""
-        self._is_acknowledged = True
-        self.record_progress()
+        """Record that the main thread is acting on the signal, if there was one, and needs no interruption."""
+        self._is_acknowledged |= self.poll_signal()
 
     def record_progress(self) -> None:
-        self._progress_time = time.monotonic() if self._is_acknowledged else self._progress_time
+        self._progress_time = time.monotonic()
 
-    def end_termination(self) -> None:
-        """Leave the rest to the program's or the framework's handler."""
-        self._progress_time = math.inf
+    def defer_handlers(self) -> None:
+        """Keep the exceptions that SIGTERM causes out of the main thread, until resume_handlers or end_deferral."""
+        if _is_main_thread() and self._owners:
+            self._is_deferring = True
+            self.install_hooks()
+            for number in _DEFERRED_SIGNALS:
+                handler = signal.getsignal(number)
+                if callable(handler) and handler != self._handle_signal and not isinstance(handler, _HandlerProxy):
+                    signal.signal(number, _HandlerProxy(handler))
+
+    def resume_handlers(self) -> None:
+        """Call the deferred handlers, which may raise."""
+        if _is_main_thread():
+            self._is_deferring = False
+            try:
+                self._call_deferred_handlers()
+            finally:
+                # While an event loop has taken or removed the descriptor, only a proxy observes the signal.
+                if not (wakeup_socket := self._socket) or wakeup_socket.install_count == 1:
+                    self._remove_proxies()
+
+    def end_deferral(self) -> None:
+        """Let the handlers run at once from now on. Any thread may call it after the signal."""
+        self._may_defer = False
+
+    def dispatch_signal(self, number: int, call_handler: Callable[[], object]) -> None:
+        if number == signal.SIGTERM and (wakeup_socket := self._socket):
+            wakeup_socket.record_signal()
+        self._deferred_calls.append(call_handler)
+        self._call_deferred_handlers()
+
+    def _call_deferred_handlers(self) -> None:
+        if self._deferred_calls and not (self._is_deferring and self._may_defer and self.poll_signal()):
+            calls, self._deferred_calls = self._deferred_calls, []
+            with ExitStack() as stack:  # Each is called, although an earlier one raises.
+                for call_handler in reversed(calls):
+                    stack.callback(call_handler)
 
     def _handle_signal(self, number: int, _: object) -> None:
         if not self._owners and number == signal.SIGTERM and self.has_default_action:
             self._remove_hooks()  # The last owner was removed by another thread.
             signal.raise_signal(signal.SIGTERM)
-        with self._main_thread_lock:
-            if number == signal.SIGTERM or self._is_acknowledged or not self.poll_signal():
-                return
-            if not self._may_interrupt:
-                self.end_termination()
-            elif time.monotonic() >= self._signal_time + _INTERRUPT_SECONDS:
-                self.acknowledge_signal()
-                if self.has_default_action:
-                    exit_process()
-                raise Interruption(EXIT_CODE)
+        if number == signal.SIGTERM and (wakeup_socket := self._socket):
+            return wakeup_socket.record_signal()
+        self._call_deferred_handlers()
+        if self._must_interrupt:
+            self.acknowledge_signal()
+            raise (SystemExit if self.has_default_action else Interruption)(EXIT_CODE)
 
     def _run_watchdog(self, wakeup_socket: _WakeupSocket) -> None:
-        main_thread, closer = threading.main_thread().ident or 0, None
+        main_thread, exit_time = threading.main_thread().ident or 0, math.inf
         while True:
-            time.sleep(_POLL_SECONDS)
+            time.sleep(POLL_SECONDS)
             if self._socket is not wakeup_socket:
                 return
             if not self.poll_signal() or not self._owners:
                 continue
-            now, progress_time = time.monotonic(), self._progress_time
-            is_overdue = self._may_interrupt and now >= self._signal_time + _INTERRUPT_SECONDS
-            if not self._is_acknowledged and (is_overdue or (progress_time is None and not self._may_interrupt)):
+            must_interrupt = self._must_interrupt
+            if must_interrupt or (self._deferred_calls and not self._may_defer):
                 signal.pthread_kill(main_thread, signal.SIGURG)
-            timeout = _STALL_SECONDS if self._may_interrupt or closer else _HANDLER_STALL_SECONDS
-            is_stalled = now >= (progress_time or self._signal_time) + timeout
-            if closer and (is_stalled or not closer.is_alive()):
+            now = time.monotonic()
+            exit_time = min(exit_time, now + _NATIVE_SECONDS) if must_interrupt and self._may_exit else math.inf
+            if now >= exit_time:
                 os._exit(EXIT_CODE)
-            if is_stalled:
-                self._main_thread_lock.acquire()  # The main thread stops at its next Python instruction.
-                signal.pthread_kill(main_thread, signal.SIGURG)
-                self.acknowledge_signal()
-                (closer := threading.Thread(target=self._close_owners, daemon=True)).start()
 
-    def _close_owners(self) -> None:
-        for close_owner in list(self._owners):
-            close_owner()
+    def _remove_proxies(self) -> None:
+        for number in _DEFERRED_SIGNALS:
+            if isinstance(proxy := signal.getsignal(number), _HandlerProxy):
+                signal.signal(number, proxy.handler)
 
     def _remove_hooks(self) -> None:
+        self._remove_proxies()
         for number in _SIGNALS:
             if signal.getsignal(number) == self._handle_signal:
                 signal.signal(number, signal.SIG_DFL)
         if self._socket:
             self._socket.restore_descriptor()
         self._socket, self._is_acknowledged = None, False
-        self._owners, self._progress_time = set(), None
-        self._main_thread_lock = threading.RLock()
+        self._owners, self._progress_time = set(), -math.inf
+        self._deferred_calls, self._is_deferring, self._may_defer = [], False, True
 
 
 watcher = _Watcher()
-if _SIGNALS:  # A worker process must die of SIGTERM, and not report it as its parent's.
+_fork_state = threading.local()
+
+
+def _block_signal() -> None:
+    _fork_state.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+
+def _restore_signal_mask() -> None:
+    signal.pthread_sigmask(signal.SIG_SETMASK, _fork_state.mask)
+
+
+# A worker process must die of SIGTERM, and not report it as its parent's, so it gets none until its hooks are removed.
+if _SIGNALS:
     os.register_at_fork(after_in_child=watcher._remove_hooks)
+    os.register_at_fork(before=_block_signal, after_in_parent=_restore_signal_mask, after_in_child=_restore_signal_mask)

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import torch
 
 from jinhollow.control import ControlGroup
-from jinhollow.copies import HostBuffer, HostFile
+from jinhollow.copies import Copy, HostBuffer, HostFile
 from jinhollow.declarations import Kind
 from jinhollow.encoding import EncodedUpdate, fill_values, read_shapes
 from jinhollow.errors import ModelMismatchError
@@ -28,9 +28,6 @@ from jinhollow.reporter import Progress
 from jinhollow.tensors import get_scratch
 from jinhollow.termination import watcher
 from jinhollow.waiter import StoppedError, start_call
-
-# After SIGTERM, rank 0 may ask for a snapshot before another rank has taken it. It gives up the upload earlier.
-_SNAPSHOT_TIMEOUT_SECONDS = 5.0
 
 running_threads: dict[Callable[[], None], None] = {}
 """The function that stops each thread that calls PyTorch, in the order of their starts."""
@@ -70,7 +67,7 @@ class Transfers:
     """All ranks construct it together. Only rank 0 downloads and encodes."""
 
     def __init__(self, fragments: Sequence[Fragment], control: ControlGroup, snapshot: HostBuffer) -> None:
-        self.snapshot, self.snapshot_round = snapshot, 0
+        self.snapshot: Copy = snapshot
         self._fragments, self._names, self._rank = fragments, [list(one.shapes) for one in fragments], control.rank
         self.is_relayed = is_relayed = any(any(fragment.byte_counts) for fragment in fragments)
         """Whether a rank above 0 owns a piece."""
@@ -186,11 +183,6 @@ class Transfers:
         file.write_piece(piece, values)
 
     def _subtract_piece(self, piece: Piece, command: _Command, result: torch.Tensor) -> None:
-        deadline = time.monotonic() + _SNAPSHOT_TIMEOUT_SECONDS
-        while self._rank and self.snapshot_round != command.update_round:
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"rank {self._rank} has no snapshot for the update of round {command.update_round}")
-            time.sleep(0.01)
         result.copy_(self._files[command.base_number].read_piece(piece))
         if (after := self.snapshot.read_piece(piece)).dtype != result.dtype:
             after = get_scratch("file", len(result), result.dtype).copy_(after)

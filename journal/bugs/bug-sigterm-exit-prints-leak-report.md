@@ -1,0 +1,15 @@
+# The exit after SIGTERM prints a leak report
+
+Status: fixed
+
+**Found by** a model-run tester who followed the manual.
+
+**Symptom.** About 30 lines of "nanobind: leaked ..." followed the client's last message.
+
+**Cause.** The client called `gc.freeze` at the exit, to skip the interpreter's last collections. Native libraries then found their objects alive.
+
+**Fix.** It no longer does.
+
+**Test.** Every case of `test_preemption.py` searches the ranks' output for the report.
+
+**Cost.** The exit takes as long as any other of a PyTorch program: 2 to 3 s on a busy host. The update is published before that.
