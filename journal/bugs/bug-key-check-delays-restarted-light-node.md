@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** A running light node has links to any three full nodes. So after a quorum had answered, the key check waited another second for the rest, and held back all links and the registration.
 
-**Fix.** A process that holds the directory lock of its predecessor ends the check with the quorum, unless a challenge is pending. Copies and new directories, which are the usual second processes, still wait.
+**Fix.** With the [key shares](../key-shares.md) an uploaded update counts without its lab, so the time of the key check no longer matters for it.
 
-**Cost.** Such a restart misses a process on another host whose three uplinks all answer after the quorum. It then replaces that process, which is safe.
+**The first fix** ended the check at the quorum if the process held the directory lock of its predecessor. A model-run tester showed that this was worse than the bug.
+The lock says nothing about a process on a copy. A mistaken start of a lab's previous directory then missed the healthy process whose three uplinks answered 50 ms after the quorum, and made it exit with 3. It was undone.
 
-**Test.** `TestRestartedLightNodeWaitsOnlyForAQuorumIfItsPredecessorHasEnded`.
+**Test.** `TestMistakenStartInPlaceFindsALightNodeWhoseUplinksAnswerAfterTheQuorum` guards the full check. The tests of the key shares cover the restart.

@@ -106,8 +106,7 @@ func (s *Signer) startKeyCheck(isRepeat bool) {
 			case len(replied) < minReplyCount:
 			case len(pending) > 0:
 				c.timeout = machine.At(enoughTime + s.timing.KeyCheckTimeout)
-			// A light node that restarts in place may owe a key, and another process is unlikely.
-			case s.role.IsFull && len(replied) >= keyCheckPeerCount || !s.role.IsFull && s.handover.hasPredecessorEnded:
+			case s.role.IsFull && len(replied) >= keyCheckPeerCount:
 				c.timeout = machine.At(s.now)
 			default:
 				c.timeout = machine.At(enoughTime + s.timing.RequestTimeout)

@@ -22,6 +22,8 @@ type keyCheckTest struct {
 	// Calls to frozenPeers never return. If isRunningFrozen, running answers no challenge.
 	frozenPeers     []genesis.Participant
 	isRunningFrozen bool
+	// Calls to slowPeers take 100 ms longer.
+	slowPeers []genesis.Participant
 	// lockID is that of the second process.
 	lockID string
 }
@@ -80,7 +82,14 @@ func (k *keyCheckTest) runSecondProcess(record *Record) (second *Signer, dialTim
 			k.forwardChallenges()
 		}
 		ready := machine.Advance(second, k.Now())
-		calls[k.Now()+latency], err = ready.Calls, second.GetStopCause()
+		for _, call := range ready.Calls {
+			replyTime := k.Now() + latency
+			if slices.Contains(k.slowPeers, call.Peer) {
+				replyTime += 2 * step
+			}
+			calls[replyTime] = append(calls[replyTime], call)
+		}
+		err = second.GetStopCause()
 		if ready.MayDialNeighbors {
 			dialTime = k.Now()
 			second.Follow(k.Now(), k.head, catchup.StateCurrent)
@@ -182,13 +191,12 @@ func TestProofFromAnEarlierSearchDoesNotStopAProcess(t *testing.T) {
 	}
 }
 
-func TestRestartedLightNodeWaitsOnlyForAQuorumIfItsPredecessorHasEnded(t *testing.T) {
-	k := newKeyCheckTest(t, 7, 7)
-	k.frozenPeers, k.lockID = []genesis.Participant{3}, "lock"
+// The directory's lock shows that its own last process has ended, and says nothing about a process on a copy.
+func TestMistakenStartInPlaceFindsALightNodeWhoseUplinksAnswerAfterTheQuorum(t *testing.T) {
+	k := newKeyCheckTest(t, 10, 10)
+	k.linkedPeers, k.lockID = catchup.ListInitialUplinks(k.role), "lock"
+	k.slowPeers = k.linkedPeers
 	record := k.newCrashRecord()
 	record.LockID = k.lockID
-	second, dialTime, err := k.runSecondProcess(record)
-	if err != nil || dialTime >= second.timing.RequestTimeout || second.registration.confirmedRound == 0 {
-		t.Errorf("error %v, dial time %v, expected a dial after the first replies and a registration", err, dialTime)
-	}
+	k.requireRefusedStart(record)
 }
