@@ -8,10 +8,12 @@ Status: fixed
 
 **Cause.** The node reopened its round every 500 ms, and sent its neighbours a hello each time. They charge 16 KiB for a further hello on a link, against 4 KiB/s.
 
-**Fix.** `gossip.HelloLimit` is derived from that budget, and a full node ends its disk failures no faster: 8 at once, and then one per 8 s. Free hellos would let a faulty neighbour rewind all cursors at will.
+**Fix.** A neighbour accepts one further hello per 400 ms for free, with a burst that covers a stalled link. That includes the heights and subscriptions in it, which alone exceed the budget at 600 full nodes.
 
-**Cost.** After 8 failures in quick succession, a node resumes up to 8 s after its disk does. A failing probe takes no token.
+**Cost.** A faulty neighbour can have the heights announced to it 2.5 times a second. The items that it is then sent again stay within `MaxResendBytesPerSecond`.
 
-**Tests.** `TestDiskThatFailsAfterEachProbeReopensTheRoundWithinTheLimitOfHellos` and `TestHellosWithinTheirLimitAreNotCharged`.
+**Tests.** `TestHellosOfAReopenedRoundAreNotCharged`, `TestLargestHelloOfACorrectNodeIsFree` and `TestRoundReopensAtTheNextMaintenanceAfterAnyNumberOfDiskFailures`.
 
-**The first version** kept its limit across rounds. With one brief disk error in each of many short rounds, the node then reopened seconds late, and `TestNoDiskFailureLosesAConfirmedUpdate` lost an update in half of its runs. The limit now starts anew in each round, like the neighbours' accounts.
+**What failed.** The first two versions slowed the sender instead: 8 reopenings at once, and then one per 8 s.
+With that limit across rounds, `TestNoDiskFailureLosesAConfirmedUpdate` lost an update in half of its runs.
+With a limit per round, a model-run tester showed a node that idled for 7.5 s with a working disk after 9 s of errors, missed the closing, and lost its update.

@@ -3,6 +3,7 @@ package gossip
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
@@ -30,16 +31,21 @@ const (
 const (
 	messageCost = 128
 	helloCost   = 16 << 10
+	// helloStreamBytes bounds the part of one stream in the cost of a correct node's hello.
+	helloStreamBytes = 8
 	// droppedEventFactor multiplies the length of an event that was verified and never admitted.
 	droppedEventFactor = 8
 )
 
-// HelloLimit bounds how often a node may open its Round again on the same links. The hellos then cost half of the redundant budget.
-var HelloLimit = resource.Limit{Rate: 0.5 * RedundantBytesPerSecond / helloCost, Burst: 0.5 * RedundantBurstBytes / helloCost}
+// helloInterval is below the MaintenanceInterval after which a node with a failing disk opens its Round again on the same links.
+const helloInterval = 400 * time.Millisecond
+
+// helloLimit bounds the further hellos on a link that are free. A stalled link delivers them at once.
+var helloLimit = resource.Every(helloInterval, float64(MaxLinkStall/helloInterval))
 
 // account holds the budgets of one other full node.
 type account struct {
-	sent, resent, requested, redundant resource.Bucket
+	sent, resent, requested, redundant, hellos resource.Bucket
 	// refundedItemBytes is the part of Round.itemBytes that resent, requested and redundant have been refunded.
 	refundedItemBytes int
 	// conflictBytes is what refundConflict has refunded.

@@ -46,7 +46,7 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 	r.statistics.BytesReceived += len(message)
 	_, batch, err := DecodeBatch(message)
 	if err == nil {
-		r.chargeInput(creator, len(message)+getFixedCost(p, batch))
+		r.chargeInput(creator, r.getInputCost(p, batch, len(message)))
 		err = r.receiveBatch(p, batch)
 		r.reportExcess(creator)
 	}
@@ -56,14 +56,17 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 	return err
 }
 
-func getFixedCost(p *peer, batch *Batch) int {
-	cost := messageCost + 8*len(batch.Subscriptions)
+func (r *Round) getInputCost(p *peer, batch *Batch, byteCount int) int {
+	cost := byteCount + messageCost + 8*len(batch.Subscriptions)
 	cost += itemOverheadBytes * (len(batch.Keys) + len(batch.FetchRequests) + len(batch.FetchReplies))
 	// A neighbour that restarts sends one hello per link, and the transport bounds the rate of links.
-	if batch.Handshake == Batch_HANDSHAKE_HELLO && p.joined {
-		cost += helloCost
+	if batch.Handshake != Batch_HANDSHAKE_HELLO || !p.joined {
+		return cost
 	}
-	return cost
+	if p.account.hellos.Take(r.now, helloLimit, 1) {
+		return max(cost-messageCost-helloStreamBytes*len(r.streams), 0)
+	}
+	return cost + helloCost
 }
 
 func (r *Round) receiveBatch(p *peer, batch *Batch) error {

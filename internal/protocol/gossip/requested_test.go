@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // linkedPair is two correct nodes, of which the receiver gets nothing from the sender during a stall.
@@ -141,21 +143,37 @@ func TestProvokedRequestsLeaveAFloodBounded(t *testing.T) {
 	}
 }
 
-func TestHellosWithinTheirLimitAreNotCharged(t *testing.T) {
+// A node whose disk keeps failing opens its round again after each MaintenanceInterval.
+func TestHellosOfAReopenedRoundAreNotCharged(t *testing.T) {
 	l := newLinkedPair(t)
 	for creator := 2; creator < len(l.nodes); creator++ {
 		l.addEvents(creator, 3)
 	}
-	var hellos resource.Bucket
 	for l.now < 3*time.Minute {
-		if l.runFor(500*time.Millisecond, false); hellos.Take(l.now, HelloLimit, 1) {
-			l.sender = l.newNode(1)
-			l.sender.GetConsensus().SetDeadline(time.Hour)
-			l.sender.GetConsensus().DisableSigning()
-			l.sender.AddPeer(l.now, 0)
-		}
+		l.runFor(timing.Defaults.MaintenanceInterval, l.now > time.Minute && l.now < time.Minute+MaxLinkStall)
+		l.sender = l.newNode(1)
+		l.sender.GetConsensus().SetDeadline(time.Hour)
+		l.sender.GetConsensus().DisableSigning()
+		l.sender.AddPeer(l.now, 0)
 	}
 	if l.cost > 0 {
 		t.Errorf("the cost is %d, expected 0", l.cost)
+	}
+}
+
+func TestLargestHelloOfACorrectNodeIsFree(t *testing.T) {
+	for _, creatorCount := range []int{4, 600} {
+		node := newNetwork(t, creatorCount).nodes[0]
+		node.AddPeer(0, 1)
+		p := node.peersByCreator[1]
+		var heights heightList
+		for stream := range node.streams {
+			heights.add(stream, 1<<20)
+		}
+		hello := &Batch{Handshake: Batch_HANDSHAKE_HELLO, Salt: math.MaxUint64, Announcements: heights.pairs, Subscriptions: node.encodeSubscriptions(p)}
+		hello.Checksums, p.joined = make([]byte, checksumBytes*creatorCount), true
+		if cost := node.getInputCost(p, hello, len(EncodeBatch(1, hello))); cost != 0 {
+			t.Errorf("%d creators: the cost is %d, expected 0", creatorCount, cost)
+		}
 	}
 }

@@ -3,9 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-
-	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // HandleDiskFailure stops all signing. After a failed write or fsync the contents of the file are unknown, so the next
@@ -26,16 +23,10 @@ func (r *Replica) checkWrite(operation string, round uint64, err error) bool {
 	return err == nil
 }
 
+// retryDisk runs once per MaintenanceInterval. The neighbours accept the hellos of the reopened round at that rate.
 func (r *Replica) retryDisk() {
 	// updateRounds must first drop the rounds whose files may be damaged.
 	if r.diskFailure == nil || r.round != nil || r.draining != nil {
-		return
-	}
-	// The neighbours would take more frequent hellos for a flood. They count them per round.
-	if r.reopeningsRound != r.head.CertifiedRound {
-		r.reopenings, r.reopeningsRound = resource.Bucket{}, r.head.CertifiedRound
-	}
-	if r.roster.IsFull && r.reopenings.GetDelay(r.now, gossip.HelloLimit, 1) > 0 {
 		return
 	}
 	if err := r.storage.Reopen(); err != nil {
@@ -47,6 +38,5 @@ func (r *Replica) retryDisk() {
 		return
 	}
 	r.diskFailure = nil
-	r.reopenings.Take(r.now, gossip.HelloLimit, 1)
 	r.logger.Info("the disk accepts writes again")
 }

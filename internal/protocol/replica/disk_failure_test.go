@@ -4,10 +4,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -68,19 +66,15 @@ func TestRegistrationIsAcknowledgedOnlyByTheRoundThatHasStoredIt(t *testing.T) {
 	}
 }
 
-// Each opening sends the neighbours a hello, for which they charge the node.
-func TestDiskThatFailsAfterEachProbeReopensTheRoundWithinTheLimitOfHellos(t *testing.T) {
-	const duration = 2 * time.Minute
-	f, openCount := newFixture(t), 0
-	for f.now < duration {
-		if f.round != nil {
-			openCount++
-			f.HandleDiskFailure(syscall.EIO)
-			f.run()
+func TestRoundReopensAtTheNextMaintenanceAfterAnyNumberOfDiskFailures(t *testing.T) {
+	f := newFixture(t)
+	for failureCount := 1; failureCount <= 100; failureCount++ {
+		f.HandleDiskFailure(syscall.EIO)
+		if f.run(); f.round != nil {
+			t.Fatalf("the round is open at once after failure %d, expected it to wait for the maintenance", failureCount)
 		}
-		f.runNextMaintenance()
-	}
-	if limit := 1 + gossip.HelloLimit.Burst + gossip.HelloLimit.Rate*duration.Seconds(); float64(openCount) > limit || float64(openCount) < limit-2 {
-		t.Errorf("the round has opened %d times, expected just under %.0f", openCount, limit)
+		if f.runNextMaintenance(); f.round == nil {
+			t.Fatalf("the round is closed after failure %d and the maintenance, expected it to be open", failureCount)
+		}
 	}
 }

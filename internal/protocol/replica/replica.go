@@ -21,7 +21,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/keyshare"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/relay"
-	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/roundclock"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -120,9 +119,6 @@ type Replica struct {
 	forkers         forkers
 	blobAdmission   BlobAdmission
 	diskFailure     error
-	// reopenings limits the ends of a disk failure in the round after reopeningsRound.
-	reopenings      resource.Bucket
-	reopeningsRound uint64
 	// layoutError is why the archive could not supply the holders of the next round. The next maintenance tries again.
 	layoutError error
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
