@@ -244,7 +244,7 @@ func (c *connection) readFrames(dispatch func(frame) error) error {
 			return err
 		}
 		f, length, err := readFrameHeader(c.stream, &header)
-		if err == nil && c.kind != kindControl && f.kind == frameResponse && !c.calls.isAwaited(f.callID) {
+		if err == nil && length <= uint32(maxBodyBytes) && c.isSkipped(f) {
 			if delay, err = 0, c.skipBody(f, length); err != nil {
 				return err
 			}
@@ -282,14 +282,21 @@ func (c *connection) pauseReading(delay time.Duration) error {
 	return nil
 }
 
-// skipBody discards the response to a call that was cancelled or never made, and allocates nothing for it.
+// isSkipped reports whether f answers a call that was cancelled or never made. Only Options.Trace needs such a body.
+func (c *connection) isSkipped(f frame) bool {
+	return c.kind != kindControl && f.kind == frameResponse && c.host.options.Trace == nil && !c.calls.isAwaited(f.callID)
+}
+
+// skipBody discards the body of f, and allocates nothing for it.
 func (c *connection) skipBody(f frame, length uint32) error {
-	c.peer.counters.received[f.channel].addFrame(int(length))
 	if err := c.pauseReading(c.chargeRead(1, int(length))); err != nil {
 		return err
 	}
-	_, err := io.CopyN(io.Discard, c.stream, int64(length))
-	return err
+	if _, err := io.CopyN(io.Discard, c.stream, int64(length)); err != nil {
+		return err
+	}
+	c.peer.counters.received[f.channel].addFrame(int(length))
+	return nil
 }
 
 func (c *connection) recordFrame(f frame, outbound bool) {

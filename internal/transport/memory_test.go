@@ -3,8 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"flag"
+	"io"
+	"math"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -131,4 +134,33 @@ func TestControlQueueOfALightNodeIsShort(t *testing.T) {
 			t.Fatalf("the queue has %d bytes, expected at most %d", byteCount, maxLightQueueBytes)
 		}
 	}
+}
+
+func TestUnawaitedResponseIsCountedOnlyOnceItIsRead(t *testing.T) {
+	for _, length := range []uint32{1000, MaxBulkMessageBytes, math.MaxUint32} {
+		c := newCluster(t, 5, 4)
+		host := c.startHost(0, disableSweeps)
+		stream := c.dialAs(4, kindCall, purposeState{})
+		stream.Write(append(binary.BigEndian.AppendUint32([]byte{byte(frameResponse), byte(ChannelBlob), 0, 1}, length), make([]byte, 1000)...))
+		stream.CloseWrite()
+		io.Copy(io.Discard, stream) // The host closes the connection after its last read.
+		expectedBytes := uint64(0)
+		if length == 1000 {
+			expectedBytes = frameHeaderBytes + 1000
+		}
+		if byteCount := host.GetTraffic().GetPayloadBytesReceived(); byteCount != expectedBytes {
+			t.Errorf("length %d with a body of 1000 bytes: %d bytes are counted, expected %d", length, byteCount, expectedBytes)
+		}
+	}
+}
+
+func TestUnawaitedResponseIsTraced(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	var isTraced atomic.Bool
+	c.startHost(0, func(options *Options) {
+		options.Trace = func(f Frame) { isTraced.Store(f.Call && !f.Outbound && string(f.Data) == "late") }
+	})
+	f := frame{kind: frameResponse, channel: ChannelSync, body: []byte("late")}
+	c.dialAs(4, kindCall, purposeState{}).Write(append(f.appendHeader(nil), f.body...))
+	waitUntil(t, "the response is traced", isTraced.Load)
 }

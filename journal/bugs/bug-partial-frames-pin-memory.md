@@ -24,3 +24,6 @@ A real node with a small model peaked at 1.65 GB resident in one run, in which t
 **Cost.** While the shared slots are taken, a peer's calls on one channel are answered one after another.
 
 **Tests.** `TestUnawaitedResponseTakesNoMemory`, `TestLabsThatReadNothingHoldBoundedMemoryAndBlockNoOtherCaller` (with `-faulty-labs 199` for that figure) and `TestControlQueueOfALightNodeIsShort`.
+
+**A regression,** found by a model-run tester: the first version counted a discarded response by its announced length, which it did not check. Eight bytes added 4.3 GB to `jinhollow_received_bytes_total`.
+The length is now checked, and counted once the body is read. A traced node reads such bodies, so that the trace has every frame. Tests: `TestUnawaitedResponseIsCountedOnlyOnceItIsRead` and `TestUnawaitedResponseIsTraced`.
