@@ -68,10 +68,11 @@ func encodeGossipHello(round uint64) []byte {
 	return gossip.EncodeBatch(round, &gossip.Batch{Handshake: gossip.Batch_HANDSHAKE_HELLO})
 }
 
-// getMaxHelloCount returns the number of hellos that gossip answers in a flood. The first of each link is free, and the
-// account of redundant input covers 16. The peer's budget admits 8 at once, 8 per second, and one whose cost becomes a debt.
+// getMaxHelloCount returns the number of hellos that gossip answers in a flood. The first of each link and those within HelloLimit
+// are free, and the account of redundant input covers 16. The peer's budget admits 8 at once, 8 per second, and one whose cost becomes a debt.
 func getMaxHelloCount(duration time.Duration) int {
-	return floodLinkCount + 16 + int(8*(1+duration.Seconds())) + 1
+	freeCount := int(gossip.HelloLimit.Burst + gossip.HelloLimit.Rate*duration.Seconds())
+	return floodLinkCount + freeCount + 16 + int(8*(1+duration.Seconds())) + 1
 }
 
 // Each hello follows the reply to the previous one. So no two share a reply, and the count does not depend on the
@@ -116,7 +117,7 @@ func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
 			data, burst, minCount := []byte(nil), 32, 3
 			switch kind.channel {
 			case machine.ChannelGossip:
-				data, burst = encodeGossipHello(s.round), 14
+				data, burst = encodeGossipHello(s.round), 40
 			case machine.ChannelNode:
 				data = nodepb.Encode(&nodepb.Message{RequestCertificates: true, AddressRecords: s.listAddressRecords(32)})
 			case machine.ChannelSync:

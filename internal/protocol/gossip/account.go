@@ -40,8 +40,8 @@ const (
 // helloInterval is below the MaintenanceInterval after which a node with a failing disk opens its Round again on the same links.
 const helloInterval = 400 * time.Millisecond
 
-// helloLimit bounds the further hellos on a link that are free. A stalled link delivers them at once.
-var helloLimit = resource.Every(helloInterval, float64(MaxLinkStall/helloInterval))
+// HelloLimit bounds the further hellos on a link that are free. A stalled link delivers them at once.
+var HelloLimit = resource.Every(helloInterval, float64(MaxLinkStall/helloInterval))
 
 // account holds the budgets of one other full node.
 type account struct {

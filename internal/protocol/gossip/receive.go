@@ -63,7 +63,7 @@ func (r *Round) getInputCost(p *peer, batch *Batch, byteCount int) int {
 	if batch.Handshake != Batch_HANDSHAKE_HELLO || !p.joined {
 		return cost
 	}
-	if p.account.hellos.Take(r.now, helloLimit, 1) {
+	if p.account.hellos.Take(r.now, HelloLimit, 1) {
 		return max(cost-messageCost-helloStreamBytes*len(r.streams), 0)
 	}
 	return cost + helloCost
