@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Publishing is the work of [a thread of each rank](../client-termination-thread.md), whatever the main thread does.
 
-**Test.** "flag between the steps of Trainer" and "next round is not loaded" and "evaluation with master weights" in `test_preemption.py`.
+**Test.** "flag between the steps of Trainer" and "next round is not loaded" in `test_preemption.py`.
 
 **Cost.** The step that is running at the signal is no longer published. It is reported.

@@ -5,6 +5,7 @@ a job. Unlike a fork of multiprocessing, a rank exits through the interpreter's 
 """
 
 import asyncio
+import importlib.util
 import json
 import os
 import signal
@@ -246,6 +247,8 @@ class Job:
 
 def fork_ranks() -> None:
     """Return only in a rank. The parent prints the process IDs of each job, and then their exit codes."""
+    if importlib.util.find_spec("deepspeed"):
+        importlib.import_module("deepspeed")
     print("ready", flush=True)
     for line in sys.stdin:
         process_ids = []

@@ -19,6 +19,7 @@ import pytest
 import safetensors.torch
 import torch
 from support import wait_for_download
+from test_lifecycle import wait_until
 from torch import nn
 
 import jinhollow
@@ -149,3 +150,48 @@ def test_steps_are_published_after_exception_in_any_function(cause: str, is_load
     # Without a signal, a loop that ends at a load publishes no more.
     assert step_counts == (expected[:1] if cause == "handler" else expected) and len(calls) > 50
     assert [call for call in calls if run_job(cause, call, is_loading=is_loading)[0] != expected] == []
+
+
+def open_stepped_lab(client: MemoryClient) -> tuple[nn.Parameter, torch.optim.Optimizer, jinhollow.Lab]:
+    model = nn.ParameterDict({"weight": torch.zeros(4)})
+    optimizer, model["weight"].grad = torch.optim.SGD(model.parameters(), lr=1), torch.ones(4)
+    optimizer.register_step_post_hook(lambda *_: getattr(optimizer, "block_step", int)())
+    lab = jinhollow.Lab(model, optimizer, client=client)
+    for _ in range(STEP_COUNT):
+        optimizer.step()
+    return model["weight"], optimizer, lab
+
+
+@pytest.mark.quick
+def test_step_that_hangs_is_published_as_it_is(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("jinhollow.publisher._STEP_SECONDS", 0.1)
+    signals, client = [], MemoryClient()
+    signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
+    _, optimizer, lab = open_stepped_lab(client)
+    optimizer.block_step = lambda: (signal.raise_signal(signal.SIGTERM), wait_until(lambda: client.updates and signals))
+    with lab:
+        optimizer.step()
+    assert [update.tolist() for update in client.updates] == [[STEP_COUNT + 1] * 4] and signals == [signal.SIGTERM]
+
+
+@pytest.mark.quick
+def test_swapped_weights_are_not_published(monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture) -> None:
+    monkeypatch.setattr("jinhollow.publisher._STEP_SECONDS", 0.1)
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    weight, optimizer, lab = open_stepped_lab(client := MemoryClient())
+    with lab:
+        weight.data += 100
+        signal.raise_signal(signal.SIGTERM)
+        wait_until(lambda: f"{STEP_COUNT} steps are not published unless" in caplog.text)
+        weight.data -= 100
+        optimizer.step()
+        assert [update.tolist() for update in client.updates] == [[STEP_COUNT + 1] * 4]
+
+
+@pytest.mark.quick
+def test_handler_may_close_lab_during_step() -> None:
+    _, optimizer, lab = open_stepped_lab(client := MemoryClient())
+    signal.signal(signal.SIGTERM, lambda *_: lab.close())
+    optimizer.block_step = lambda: signal.raise_signal(signal.SIGTERM)
+    optimizer.step()
+    assert [update.tolist() for update in client.updates] == [[STEP_COUNT + 1] * 4] and not watcher._owners

@@ -14,6 +14,9 @@ CASES = {
     "dead workers while a rank waits": Case(
         **SHARDED, handler="flag", stall_phase="between", stall_rank=0, has_workers=True
     ),
+    "dead workers while a rank evaluates": Case(
+        **SHARDED, handler="flag", stall_phase="evaluate", stall_rank=1, has_workers=True, has_rounds=True
+    ),
     "flag while a rank waits": Case(**SHARDED, handler="flag", stall_phase="between", stall_rank=0),
     "exit inside the step of one rank": Case(**SHARDED, handler="exit", stall_phase="optimizer", stall_rank=1),
     "signal to a waiting rank": Case(**SHARDED, handler="flag", stall_phase="forward", stall_rank=0, signalled_rank=1),

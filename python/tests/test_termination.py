@@ -25,6 +25,7 @@ from regression import INITIAL, Job
 from support import TIMEOUT_SECONDS, StartNetwork, start_thread
 from test_end_states import start_round
 from test_frameworks import RegressionModule
+from test_lifecycle import wait_until
 from torch import distributed, nn
 from torch.distributed import fsdp
 
@@ -250,6 +251,32 @@ def test_job_publishes_if_handler_raises_in_different_steps(
 ) -> None:
     node = start_network(INITIAL)[0]
     with start_ranks(node, tmp_path, 2, exit_in_different_steps, stack) as wait_for_ranks:
+        wait_for_ranks()
+    assert node.create_client().get_status().published
+
+
+def publish_beside_frozen_replica() -> None:
+    distributed.init_process_group("gloo")
+    job, process_ids = create_job("ddp"), [0, 0]
+    distributed.all_gather_object(process_ids, os.getpid())
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    lab = job.open_lab(None)
+    job.run_steps(3)
+    distributed.barrier()
+    if distributed.get_rank() == 0:
+        os.kill(process_ids[1], signal.SIGSTOP)
+        try:
+            signal.raise_signal(signal.SIGTERM)
+            wait_until(lambda: jinhollow.Client().get_status().published)
+        finally:
+            os.kill(process_ids[1], signal.SIGCONT)
+    distributed.barrier()
+    lab.abort()
+
+
+def test_rank_0_publishes_without_frozen_replica(start_network: StartNetwork, tmp_path: Path) -> None:
+    node = start_network(INITIAL)[0]
+    with start_ranks(node, tmp_path, 2, publish_beside_frozen_replica) as wait_for_ranks:
         wait_for_ranks()
     assert node.create_client().get_status().published
 

@@ -1,5 +1,6 @@
 """Small messages from rank 0 to the other ranks of a lab."""
 
+import ctypes
 import os
 import pickle
 import socket
@@ -112,7 +113,9 @@ class ControlGroup:
         """Return the largest of any rank for each element. Once `is_expired()`, disconnect and return `values`."""
         if self.is_connected:
             message = torch.tensor(values, dtype=torch.int64, device="cpu")
-            self.is_connected = _wait_for_work(self._backend.allreduce([message], distributed.ReduceOp.MAX), is_expired)
+            self.is_connected = self._wait_for_work(
+                self._backend.allreduce([message], distributed.ReduceOp.MAX), is_expired
+            )
             return message.tolist() if self.is_connected else values
         return list(map(int, values))
 
@@ -123,14 +126,14 @@ class ControlGroup:
     def reduce_maxima(self, values: torch.Tensor) -> torch.Tensor:
         """Replace each element of a tensor on the host by the largest of any rank, and return the tensor."""
         if self.is_connected:
-            _wait_for_work(self._backend.allreduce([values], distributed.ReduceOp.MAX))
+            self._wait_for_work(self._backend.allreduce([values], distributed.ReduceOp.MAX))
         return values
 
     def compute_sums(self, values: list[float]) -> list[float]:
         """Return the sum over the ranks of each element."""
         message = torch.tensor(values, dtype=torch.float64, device="cpu")
         if self.is_connected:
-            _wait_for_work(self._backend.allreduce([message]))
+            self._wait_for_work(self._backend.allreduce([message]))
         return message.tolist()
 
     def meet_ranks(self, timeout: float) -> bool:
@@ -219,19 +222,23 @@ class ControlGroup:
     def _broadcast(self, message: torch.Tensor, root_rank: int) -> torch.Tensor:
         options = distributed.BroadcastOptions()
         options.rootRank, options.rootTensor = root_rank, 0
-        _wait_for_work(self._backend.broadcast([message], options))
+        self._wait_for_work(self._backend.broadcast([message], options))
         return message
 
-
-def _wait_for_work(work: Any, is_expired: Callable[[], bool] | None = None) -> bool:
-    """Like Work.wait, but signal handlers run meanwhile, and the result is False once `is_expired()`."""
-    # A callback of the work's future would abort the process if a peer exits while the interpreter finalizes.
-    while not work.is_completed():
+    def _wait_for_work(self, work: Any, is_expired: Callable[[], bool] | None = None) -> bool:
+        """Like Work.wait, but signal handlers run meanwhile, and the result is False once `is_expired()`."""
         try:
-            work.wait(_POLL_INTERVAL)
-        except RuntimeError as error:
-            if "Operation timed out!" not in str(error):
-                raise
-            if is_expired and is_expired():
-                return False
-    return bool(work.wait())
+            # A callback of the work's future would abort the process if a peer exits while the interpreter finalizes.
+            while not work.is_completed():
+                try:
+                    work.wait(_POLL_INTERVAL)
+                except RuntimeError as error:
+                    if "Operation timed out!" not in str(error):
+                        raise
+                    if is_expired and is_expired():
+                        return False
+            return bool(work.wait())
+        finally:
+            # The backend's destructor would block the exit for the work, while a peer waits for this rank elsewhere.
+            if not work.is_completed():
+                ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._backend))

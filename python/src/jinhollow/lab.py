@@ -42,8 +42,8 @@ from jinhollow.weightstate import Contents
 
 # A rank whose evaluation has failed waits this long for the others, which may be inside a collective operation of it.
 _EVALUATION_ERROR_SECONDS = 30.0
-# After SIGTERM, close() waits this long for the other ranks, whose loops may have seen the signal a step later.
-_CLOSE_MEETING_SECONDS = 3.0
+# After the publication that follows SIGTERM, it and close() wait only this long. A loop may see the signal a step later.
+_TERMINATED_WAIT_SECONDS = 3.0
 _LOSS_NAMES = ("loss", "eval_loss", "val_loss")
 _Result = TypeVar("_Result")
 Evaluation = torch.Tensor | float | Mapping[str, torch.Tensor | float] | None
@@ -358,7 +358,7 @@ class Lab:
             logger.warning("round %d: dropping %d steps that followed SIGTERM", self.round, self._late_step_count)
         if self._leader and self._state != _State.DETACHED and (step_count := self._leader.schedule.weights.step_count):
             logger.warning(
-                "round %d: %d steps are not published, because close() was not called", self.round, step_count
+                "round %d: %d steps are not published, and only close() publishes them", self.round, step_count
             )
 
     def _exit_after_error(self) -> None:
@@ -373,20 +373,23 @@ class Lab:
 
     def _acquire_for_close(self) -> bool:
         """Report whether all ranks have called close(). After SIGTERM, it needs no other rank."""
-        publisher, start_time = self._publisher, time.monotonic()
-        assert publisher
-
-        def is_expired() -> bool:
-            deadline = max(start_time, publisher.end_time) + _CLOSE_MEETING_SECONDS
-            return publisher.is_signalled and time.monotonic() >= deadline
-
         try:
-            self._lock.acquire(Holder.CLIENT, is_expired)
+            self._lock.acquire(Holder.CLIENT, self._start_timeout(math.inf))
         except RuntimeError:  # A rank has exited.
-            if not publisher.is_signalled:
+            if not self._is_signalled():
                 raise
             return False
-        return self._control.is_connected or self._control.rank_count == 1 or not publisher.is_signalled
+        return self._control.is_connected or self._control.rank_count == 1 or not self._is_signalled()
+
+    def _start_timeout(self, seconds: float) -> Callable[[], bool]:
+        """Return whether a wait for the other ranks has expired. It ends sooner once SIGTERM has been acted on."""
+        start_time = time.monotonic()
+
+        def is_expired() -> bool:
+            end_time = self._publisher.end_time if self._publisher and self._is_signalled() else math.inf
+            return time.monotonic() >= min(start_time + seconds, max(start_time, end_time) + _TERMINATED_WAIT_SECONDS)
+
+        return is_expired
 
     def _begin_step(self) -> None:
         if self._activity != _Activity.RUN_STEP and self._state == _State.OPEN:
@@ -468,6 +471,8 @@ class Lab:
             assert self._publisher
             self._lock.release()
             self._publisher.run_to_end()
+            if self._state != _State.OPEN:  # A handler has called close().
+                return Action.CONTINUE
             self._lock.acquire(Holder.CLIENT)
             watcher.acknowledge_signal()
             self._state = _State.TERMINATING
@@ -609,9 +614,9 @@ class Lab:
             self._control.is_connected &= isinstance(error, Exception)
             if self._control.is_connected:
                 logger.error("round %d: evaluate has failed on rank %d: %r", self.round, self._control.rank, error)
-            deadline = time.monotonic() + _EVALUATION_ERROR_SECONDS
+            is_expired = self._start_timeout(_EVALUATION_ERROR_SECONDS)
             try:
-                failed_rank = self._control.find_maxima([self._control.rank], lambda: time.monotonic() >= deadline)[0]
+                failed_rank = self._control.find_maxima([self._control.rank], is_expired)[0]
             except RuntimeError:  # The job's own timeout is shorter, and must not hide `error`.
                 self._control.is_connected, failed_rank = False, 0
             self._replicas.reset_iteration()

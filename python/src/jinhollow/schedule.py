@@ -131,7 +131,7 @@ class Schedule:
 
     def record_snapshot(self, now: float, report: Mapping[str, float], *, has_changed: bool) -> Submission | None:
         """Return the message for the synchronizer, or None if the snapshot is invalid or equals the base."""
-        index = self.round.fragment_index
+        index, self.is_evaluation_slow = self.round.fragment_index, False
         if self.weights.contents == Contents.INVALID or not has_changed:
             self.weights.record_unchanged_snapshot(index)
             return None
@@ -139,7 +139,7 @@ class Schedule:
         report = {name: value for name, value in report.items() if name != "tokens"}
         report |= {"tokens": token_count} if 0 < token_count <= _MAX_TOKEN_COUNT else {}
         self.submission = Submission(self.round.number, self.weights.fragments[index].step_count, report)
-        self._was_deferred, self.is_evaluation_slow = self.update != Update.PENDING, False
+        self._was_deferred = self.update != Update.PENDING
         self.update, self._snapshot_time = Update.SUBMITTED, now
         self.weights.record_snapshot(index, int(report.get("tokens", 0)))
         if self.phase == Phase.CLOSING:
