@@ -14,14 +14,16 @@ import (
 var ErrInvalidCheckpoint = errors.New("invalid checkpoint")
 
 // Pin durably stores the checkpoint of round and exempts it from retention. It asks the peers for a checkpoint that
-// this node has pruned or never had. After an error no part of a new pin remains.
+// this node has pruned or never had. A new pin that the disk fails to store is removed. After any other error it may have some
+// fragments, and backfillFiles or another call adds the rest.
 func (s *Store) Pin(ctx context.Context, round uint64) error {
 	s.files.allowPin(round)
 	isNew := len(s.listAbsentFragments(Pinned, round)) == len(s.fragments)
 	err := s.storePin(ctx, round)
+	isInterrupted := ctx.Err() != nil || s.ctx.Err() != nil || errors.Is(err, ErrPruned) || errors.Is(err, ErrUnavailable)
 	if isComplete := len(s.listAbsentFragments(Pinned, round)) == 0; err == nil && !isComplete {
 		return newRemovedPinError(round)
-	} else if err != nil && isNew && !isComplete {
+	} else if err != nil && isNew && !isComplete && !isInterrupted {
 		// A concurrent call may complete the pin before this one has the write slot.
 		return errors.Join(err, s.removePinIf(round, func() bool { return len(s.listAbsentFragments(Pinned, round)) > 0 }))
 	}

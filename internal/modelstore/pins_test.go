@@ -1,11 +1,14 @@
 package modelstore
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 )
@@ -60,6 +63,34 @@ func TestRemovedPinStaysRemovedAfterAPowerLoss(t *testing.T) {
 		must(0, node.Unpin(1))
 		if pins := must(run.startNode(t, 0, fileSystem.CrashClone(nil), 2).ListPins()); len(pins) > 0 {
 			t.Errorf("the pins are %v, expected none", pins)
+		}
+	})
+}
+
+func TestInterruptedPinKeepsItsFragmentsAndIsCompleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round, lastRound = 24, 75
+		run := newTestRun(3, lastRound, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var isStalled atomic.Bool
+		node, peer := run.startNode(t, 4, disk.Inject(run.newDisk(), func(_, name string) error {
+			if strings.Contains(name, "download-24.1") && !isStalled.Swap(true) {
+				cancel()
+				time.Sleep(time.Second)
+			}
+			return nil
+		}), 0), run.startNode(t, 0, run.newDisk(), 0)
+		node.advanceTo(lastRound - 1)
+		peer.advanceTo(lastRound - 1)
+		node.peer.Store(peer)
+		if err := node.Pin(ctx, round); err == nil || !slices.Equal(must(node.ListIncompletePins()), []uint64{round}) {
+			t.Fatalf("Pin gives error %v and the incomplete pins %v, expected an error and round %d", err, must(node.ListIncompletePins()), round)
+		}
+		node.advanceTo(lastRound)
+		time.Sleep(time.Minute)
+		if node.requireModels(round); !slices.Equal(must(node.ListPins()), []uint64{round}) {
+			t.Errorf("the pins are %v, expected round %d", must(node.ListPins()), round)
 		}
 	})
 }

@@ -84,7 +84,7 @@ func (s *Store) ListModels() ([]uint64, error) {
 	aggregates, aggregatesError := s.files.List(Aggregate)
 	prunedRound := aggregation.RoundDownToCheckpoint(s.genesis, slices.Max(append(checkpoints, 0)))
 	pauses, pausesError := s.history.listPauses(prunedRound)
-	windows := s.listModelWindows(checkpoints, prunedRound, pauses)
+	windows := s.listModelWindows(checkpoints, aggregates, prunedRound, pauses)
 	for _, round := range aggregates {
 		if index, isListed := slices.BinarySearch(rounds, round); windows.hasAggregate(round) && !isListed && index > 0 && rounds[index-1] == round-1 {
 			rounds = slices.Insert(rounds, index, round)

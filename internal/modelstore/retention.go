@@ -78,13 +78,23 @@ type modelWindows []modelWindow
 
 // listModelWindows returns the window of the recent rounds. During a pause it also returns the one from before the
 // pause, whose models are the candidates of a rollback.
-func (s *Store) listModelWindows(checkpoints []uint64, round uint64, pauses pauses) modelWindows {
-	windows := modelWindows{{s.findRecentBase(checkpoints, round), math.MaxUint64}}
+func (s *Store) listModelWindows(checkpoints, aggregates []uint64, round uint64, pauses pauses) modelWindows {
+	windows := modelWindows{{s.findWindowBase(checkpoints, aggregates, round), math.MaxUint64}}
 	if lastRound, isPaused := pauses.findLastTrainedRound(); isPaused {
 		lastPrunedRound := lastRound - lastRound%s.getCheckpointInterval(lastRound)
-		windows = append(windows, modelWindow{s.findRecentBase(checkpoints, lastPrunedRound), lastRound})
+		windows = append(windows, modelWindow{s.findWindowBase(checkpoints, aggregates, lastPrunedRound), lastRound})
 	}
 	return windows
+}
+
+// findWindowBase is findRecentBase, unless an outage separates that checkpoint from the recent models and the node has loaded a later one.
+func (s *Store) findWindowBase(checkpoints, aggregates []uint64, round uint64) uint64 {
+	base, firstRound := s.findRecentBase(checkpoints, round), round-min(round, s.getRecentCount(round))
+	nextIndex, _ := slices.BinarySearch(checkpoints, base+1)
+	if nextIndex == len(checkpoints) || slices.ContainsFunc(aggregates, func(r uint64) bool { return firstRound <= r && r <= checkpoints[nextIndex] }) {
+		return base
+	}
+	return max(base, aggregation.RoundDownToCheckpoint(s.genesis, firstRound))
 }
 
 func (w modelWindows) hasCheckpoint(round uint64) bool {
@@ -134,7 +144,7 @@ func (s *Store) pruneFiles(round uint64) error {
 		s.options.Logger.Warn("keep all models until the archive is repaired", "error", err)
 		return nil
 	}
-	windows, lastFullRound := s.listModelWindows(complete, round, pauses), s.findLastFullRound(round)
+	windows, lastFullRound := s.listModelWindows(complete, aggregates, round, pauses), s.findLastFullRound(round)
 	isRecent := func(checkpoint uint64) bool { return checkpoint == 0 || windows.hasCheckpoint(checkpoint) }
 	selectKept := func(old []uint64) []uint64 {
 		retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
@@ -198,8 +208,8 @@ func pruneCheckpoints(checkpoints []uint64, round, fragmentCount uint64, pauses 
 	return kept[:min(len(kept), maxCount)]
 }
 
-// EstimateDiskBytes bounds the size of the model directory with the default Retention and no pins, while the recent rounds have
-// at most one rollback, skip or downloaded checkpoint.
+// EstimateDiskBytes bounds the size of the model directory with the default Retention and no pins, on a file system with hard links,
+// while the windows have at most two rollbacks or skips. A checkpoint that is loaded after an outage replaces a window's base.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
 	if !isFull {
 		return countMaxDiskBytes(config, lightCheckpointCycles, 0)
@@ -213,9 +223,9 @@ func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
 // countMaxDiskBytes is EstimateDiskBytes for a node that writes a checkpoint every interval cycles, and keeps oldCount older ones.
 func countMaxDiskBytes(config *genesis.Config, interval int64, oldCount int) int64 {
 	checkpointBytes := model.GetCheckpointSize(config, config.FirstRound)
-	// Besides the recent and the older checkpoints there are round 0, the result of a Load, and the model of a pause.
+	// Besides the recent and the older checkpoints there are round 0, the model of a pause, and a rollback before and one in it.
 	recentCycles := aggregation.ServedCycles + interval
-	size := (recentCycles/interval + int64(oldCount) + 3) * checkpointBytes
+	size := (recentCycles/interval + int64(oldCount) + 4) * checkpointBytes
 	// The Latest files become the next checkpoint, and each is durable before its predecessor is deleted.
 	fragmentCount := config.Settings.GetFragmentCount()
 	if fragmentCount > 1 {

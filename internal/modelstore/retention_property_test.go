@@ -78,9 +78,7 @@ type retentionLab struct {
 	pins  []uint64
 	// firstRound is the round from which the node has followed every round.
 	firstRound uint64
-	// downloadedRounds are those of the checkpoints that it has loaded after outages.
-	downloadedRounds []uint64
-	// staleRounds are those whose models it had before the last of those. They stay while that checkpoint is recent.
+	// staleRounds are those whose models it had before it last loaded a checkpoint after an outage. They stay until it next prunes.
 	staleRounds []uint64
 	// spareCheckpointCounts has, for the last two checks, the checkpoints that the estimate has been raised by.
 	spareCheckpointCounts []int
@@ -134,7 +132,6 @@ func (w *retentionNetwork) startLab(lab *retentionLab) {
 	if isEmpty || lab.round < aggregation.GetOldestServedCheckpoint(w.config, lastRound) {
 		lab.firstRound = aggregation.RoundDownToCheckpoint(w.config, lastRound)
 		lab.staleRounds = must(lab.ListModels())
-		lab.downloadedRounds = append(lab.downloadedRounds, lab.firstRound)
 		must(0, lab.loadModel(lab.firstRound, lab.firstRound))
 		lab.finalizeRound(w.run.rounds[lab.firstRound])
 	}
@@ -263,18 +260,19 @@ func (w *retentionNetwork) checkLab(lab *retentionLab) {
 	}
 }
 
-// checkDiskBytes compares the peak since the last call with the estimate, to which each pin and each further Load adds a checkpoint.
+// checkDiskBytes compares the peak since the last call with the estimate, to which each pin and each rollback or skip after the second adds a checkpoint.
 func (w *retentionNetwork) checkDiskBytes(lab *retentionLab, windowRounds []uint64, oldCount int) {
-	loadCount, interval := 0, int64(lab.getCheckpointInterval(lab.round)/w.history.cycle)
-	if slices.Contains(windowRounds, lab.firstRound) {
+	interval := int64(lab.getCheckpointInterval(lab.round) / w.history.cycle)
+	if lab.round <= lab.firstRound+uint64(interval)*w.history.cycle {
 		windowRounds = append(windowRounds, lab.staleRounds...)
 	}
+	spareCount, loadCount := len(lab.pins), 0
 	for round, isLoaded := range w.history.isLoaded {
-		if (isLoaded || slices.Contains(lab.downloadedRounds, uint64(round))) && slices.Contains(windowRounds, uint64(round)) {
+		if isLoaded && slices.Contains(windowRounds, uint64(round)) {
 			loadCount++
 		}
 	}
-	spareCount := len(lab.pins) + max(loadCount-1, 0)
+	spareCount += max(loadCount-2, 0)
 	if lab != w.light {
 		spareCount += oldCount
 	}

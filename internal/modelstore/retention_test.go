@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -112,6 +113,24 @@ func TestCatchUpNeedsTheSpaceOfOneMoreCheckpoint(t *testing.T) {
 			if peak, limit := w.light.disk.takePeak(), 4*model.GetCheckpointSize(w.config, 1)+32; peak.fragmentBytes > limit {
 				t.Errorf("until round %d the checkpoints have had %d bytes, expected at most %d", lastRound, peak.fragmentBytes, limit)
 			}
+		}
+	})
+}
+
+// The node needs round 0, two checkpoints from before the pause, the model of the pause, and that of the rollback.
+func TestPauseAfterAnOutageKeepsNoCheckpointFromBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newRetentionNetwork(t, 0, 1, genesis.ProtocolVersion)
+		w.runUntil(23)
+		w.stopLab(w.light)
+		w.runUntil(37)
+		w.startLab(w.light)
+		w.runUntil(46)
+		w.setState(genesis.Paused)
+		w.runUntil(49)
+		w.runRound(fmt.Sprintf("[rollback]\nround = 42\nmodel_hash = %q\n", w.run.rounds[42].Hash), new(uint64(42)))
+		if actual, expected := must(w.light.listCheckpoints()), []uint64{0, 36, 40, 48, 50}; !slices.Equal(actual, expected) {
+			t.Errorf("the node has the checkpoints %v, expected %v", actual, expected)
 		}
 	})
 }
