@@ -58,6 +58,10 @@ func (c RoundContext) computeNextPeriodState(table Table, activity Activity, nex
 	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
 		return PeriodState{}
 	case !c.Config.Settings.Has(genesis.RulePeriodRequests):
+		// A network that has not paused for its upgrade has accepted no update since, which says nothing about its links.
+		if nextConfig.Settings.Has(genesis.RulePeriodRequests) && c.Config.Settings.State == genesis.Running {
+			return PeriodState{}
+		}
 		return c.derivePeriodState(table, activity)
 	case c.Config.Settings.State != genesis.Running:
 		return PeriodState{Exponent: c.PeriodState.Exponent}

@@ -77,3 +77,16 @@ func TestPeriodIsTheVotedOneWhateverTheTable(t *testing.T) {
 		}
 	}
 }
+
+// The rounds that wait for the vote accept no update, which version 5 takes for an overload.
+func TestUpgradeWithoutAPauseResetsThePeriod(t *testing.T) {
+	for state, expectedExponent := range map[string]uint8{"running": 0, "paused": 3} {
+		context := certificate.NewFirstRoundContext(testnetwork.New(periodLabCount, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = 5 }).Config)
+		for _, amendment := range []string{"", "", "", "", "[settings]\nouter_rate = 0.5\nstate = '" + state + "'", "[settings]\nprotocol_version = 6"} {
+			context = context.Advance(context.NewDecision(newCountedTable(0, periodLabCount), amendment, signing.Hash{}))
+		}
+		if context.PeriodState.Exponent != expectedExponent {
+			t.Errorf("after the upgrade of a %s network the exponent is %d, expected %d", state, context.PeriodState.Exponent, expectedExponent)
+		}
+	}
+}

@@ -34,7 +34,8 @@ In checkpoints of a large model, with one fragment:
 | Printed by 0.5.0 | 4 | 11 |
 | Needed by 0.5.0 in a pause with one rollback (counted, not measured) | 7, and twice the aggregates | 15, and twice the aggregates |
 | With pruning before the write | 6 | 14 |
-| And with hard links and holes for paused rounds; printed now | 5 | 12 |
+| And with hard links and holes for paused rounds | 5 | 12 |
+| With [a second rollback](bugs/bug-outage-pause-and-rollback-fill-disk.md); printed now | 6 | 13 |
 
 The first idea was to raise the estimate alone. That would have left the disks of running networks too small for the pause of their upgrade. Deleting kept models on a
 full disk was rejected, because another program can fill it. Leases would add up to six checkpoints to the estimate, so a full disk ends them instead.

@@ -173,8 +173,12 @@ func (c *genesisSuccessorCommand) findLastRound(ctx context.Context, client *api
 		}
 		fullCount, survivorCount := c.countFullNodes(network.Members, *status.Participant)
 		isStalled := status.Phase == string(node.PhaseStalled) || 3*len(status.WaitingFor) >= fullCount
-		// --network-id names the round, and a sole survivor has nobody to ask.
-		isConfirmed := status.SecondsSinceConfirmation < elapsed.Seconds() || !c.NetworkID.IsZero() || survivorCount == 0
+		if !isBehind && survivorCount == 0 && c.NetworkID.IsZero() {
+			return 0, inputErrorf("no other full node survives to confirm that round %d is the last; "+
+				"compare the survivors' finalized rounds in `jinhollow status`, and pass --round", status.FinalizedRound)
+		}
+		// --network-id names the round.
+		isConfirmed := status.SecondsSinceConfirmation < elapsed.Seconds() || !c.NetworkID.IsZero()
 		if !isBehind && isStalled && isConfirmed {
 			return status.FinalizedRound, nil
 		}
@@ -182,7 +186,7 @@ func (c *genesisSuccessorCommand) findLastRound(ctx context.Context, client *api
 			return 0, fmt.Errorf("the node is still catching up from round %d: %s", status.FinalizedRound, status.StallReason)
 		} else if elapsed > successorTimeout {
 			return 0, fmt.Errorf("no other full node has confirmed within %v that the run is stalled after round %d: %s; "+
-				"start the other survivors' old nodes, or agree with them on --round", successorTimeout, status.FinalizedRound, status.StallReason)
+				"the other survivors' old nodes are down or behind, so start them, or agree with them on --round", successorTimeout, status.FinalizedRound, status.StallReason)
 		}
 		if !parallel.Sleep(ctx, successorPollInterval) {
 			return 0, ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -49,5 +50,23 @@ func TestSuccessorWaitsForTheLastCertifiedModel(t *testing.T) {
 				t.Errorf("the last round is %d with error %v, expected 14", round, err)
 			}
 		})
+	}
+}
+
+func TestSoleSurvivingFullNodeMustNameTheRound(t *testing.T) {
+	gone, member := []genesis.Participant{1, 2, 3}, genesis.Member{Full: true}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{
+			"/v1/network": api.Network{Members: []genesis.Member{member, member, member, member, {}}},
+			"/v1/status": api.Status{
+				Phase: "stalled", StallReason: "any", FinalizedRound: 3, DecidedRound: 3, WaitingFor: gone, SecondsSinceConfirmation: 20,
+				Membership: node.Member, Participant: new(genesis.Participant),
+			},
+		}[r.URL.Path])
+	}))
+	defer server.Close()
+	client := nodetest.Must(api.NewClient(api.ClientOptions{URL: server.URL}))
+	if round, err := (&genesisSuccessorCommand{Remove: gone}).findLastRound(t.Context(), client); err == nil || !strings.Contains(err.Error(), "--round") {
+		t.Errorf("the last round is %d with error %v, expected an error that names --round", round, err)
 	}
 }

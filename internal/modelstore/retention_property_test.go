@@ -272,7 +272,7 @@ func (w *retentionNetwork) checkDiskBytes(lab *retentionLab, windowRounds []uint
 			loadCount++
 		}
 	}
-	spareCount += max(loadCount-2, 0)
+	spareCount += max(loadCount, 1) - 2 // The space of an absent second one must stay unused.
 	if lab != w.light {
 		spareCount += oldCount
 	}

@@ -240,7 +240,7 @@ func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis
 	if input != nil {
 		m.checkHistory(input)
 		sentAt := m.queries.GetStartTime(id)
-		if m.recordSample(input, sentAt); m.hasSameHistory(input) {
+		if m.recordSample(input, sentAt); m.hasSameHistory(input) && !input.progress.MayLackHistory {
 			m.freshness.replyTime = max(m.freshness.replyTime, sentAt)
 		}
 		// The spare calls of a query that has ended count too, because their contradictions do.

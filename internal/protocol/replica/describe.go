@@ -16,7 +16,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{HasModel: r.model != nil, BlobAdmission: r.blobAdmission, status: Status{
 		Participant: r.roster.Self, Full: r.roster.IsFull, NeighborCount: len(r.links.neighbors),
 		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.GetDecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
-		Period: r.head.PeriodState.Period(r.head.Config), Checkpoint: r.aggregation.GetCheckpointProgress(),
+		Period: timing.GetPeriod(r.head.Config, r.head.PeriodState), Checkpoint: r.aggregation.GetCheckpointProgress(),
 	}}
 	round, status := r.round, &snapshot.status
 	if r.model != nil {

@@ -272,3 +272,6 @@ func (r *Replica) FindConsensus(number uint64) *consensus.Round {
 	}
 	return nil
 }
+
+// Period replaces that of RoundContext with timing.GetPeriod.
+func (r *round) Period() time.Duration { return timing.GetPeriod(r.Config, r.PeriodState) }

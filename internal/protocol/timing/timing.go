@@ -41,9 +41,18 @@ func New(config *genesis.Config) Schedule {
 	return Defaults.GetSchedule(config, certificate.PeriodState{})
 }
 
+// GetPeriod returns the period that a node gives a round. One that awaits the upgrade carries no update, so it needs no longer
+// period, although the rule of protocol version 5 takes it for an overload.
+func GetPeriod(config *genesis.Config, state certificate.PeriodState) time.Duration {
+	if config.NeedsUpgrade() {
+		return config.Settings.Period()
+	}
+	return state.Period(config)
+}
+
 // GetSchedule returns the Schedule of the rounds in which config and state are in force. p may be nil.
 func (p *Parameters) GetSchedule(config *genesis.Config, state certificate.PeriodState) Schedule {
-	return Schedule{Parameters: p.Resolve(), Period: state.Period(config), FullNodeCount: len(config.FullNodes), StragglerSetting: config.Settings.StragglerTimeout}
+	return Schedule{Parameters: p.Resolve(), Period: GetPeriod(config, state), FullNodeCount: len(config.FullNodes), StragglerSetting: config.Settings.StragglerTimeout}
 }
 
 // addPerNode returns base plus increment for each full node.
