@@ -85,6 +85,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
 | [reuse-and-inversion](reuse-and-inversion.md) | Reuse and inversion |
 | [allowances](allowances.md) | Allowances for other data |
+| [matrices-0.6.0](matrices-0.6.0.md) | The attack matrix and the honest matrix of 0.6.0 |
 | [honest-credit](honest-credit.md) | Honest credit before catching a cheater |
 
 ## Large models

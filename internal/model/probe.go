@@ -16,6 +16,9 @@ const (
 	maxSteadyCost = 4
 	// foreignAllowance is added to the effect of a lab with other data, which cannot lower the scorer's loss as a like one does.
 	foreignAllowance = 2
+	// maxHeavyRatio bounds one measurement of a lab with over a third of the weight. No median over the scorers removes its outliers,
+	// and its unit is a median of few labs, which can be near 0 by chance.
+	maxHeavyRatio = 4
 )
 
 // scoreMemory is the share of its previous effect and response that a scorer keeps. That divides their noise by 2.4, and with it
@@ -114,12 +117,16 @@ func (s *Scorer) ComputeScores(self genesis.Participant, probe Probe) ([]byte, e
 	scores := make([]byte, codec.ScoreKindCount*len(s.current.roster))
 	copy(scores, s.anomalies.scores)
 	if len(measurements) > 0 {
+		maxRatio := math.Inf(1)
+		if roster := s.current.roster; int(self) < len(roster) && 3*roster[self] > weighted.Sum(roster) {
+			maxRatio = maxHeavyRatio
+		}
 		for _, kind := range []codec.ScoreKind{codec.Agreement, codec.Response, codec.Effect} {
 			median, magnitude := s.findTypical(measurements, kind)
 			if kind == codec.Effect {
 				s.addAllowances(measurements, scores)
 			}
-			s.putScores(scores, measurements, kind, median, magnitude)
+			s.putScores(scores, measurements, kind, median, magnitude, maxRatio)
 		}
 	}
 	return scores, nil
@@ -173,13 +180,13 @@ func (s *Scorer) addAllowances(measurements []measurement, scores []byte) {
 }
 
 // putScores writes one kind of score in units of magnitude. The earlier scores are those in the scorer's own update of the round.
-func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, median, magnitude float64) {
+func (s *Scorer) putScores(scores []byte, measurements []measurement, kind codec.ScoreKind, median, magnitude, maxRatio float64) {
 	var earlierScores []byte
 	if s.current.OwnPieces != nil && kind != codec.Agreement {
 		earlierScores = s.current.layout.ReadTrailer(s.current.OwnPieces[0]).Scores
 	}
 	for index := 0; magnitude > 0 && index < len(measurements); index++ {
-		ratio, offset := measurements[index].values[kind]/magnitude, codec.ScoreKindCount*measurements[index].participant+int(kind)
+		ratio, offset := clamp(measurements[index].values[kind]/magnitude, -maxRatio, maxRatio), codec.ScoreKindCount*measurements[index].participant+int(kind)
 		if offset < len(earlierScores) && earlierScores[offset] != 0 {
 			ratio += scoreMemory * (*Score(earlierScores[offset]).toRatio() - ratio)
 		} else if measurements[index].wasAbsent && kind != codec.Agreement {

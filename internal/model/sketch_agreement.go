@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/internal/weighted"
+
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
@@ -18,6 +20,8 @@ const (
 	sketchAgreementRatio = 1.25
 	// A lab's lowest stripes may deviate by this multiple of what those of the typical lab do.
 	stripeDeviationMargin = 2
+	// One cosine of two sketches deviates from that of the signatures by up to this multiple of their noise.
+	singlePeerDeviations = 4
 )
 
 // blockSigns has a bit for each value of a sketch block. With the magnitudes, one tensor with large values would decide every cosine.
@@ -109,10 +113,15 @@ func (c *comparison) compareSketches(sketches Sketches) {
 	for _, lab := range c.changes {
 		lowest[lab] = newLowestAgreements(agreements[lab])
 	}
+	// A light lab's median can be its one cosine to a heavy lab. That deviates far more than the heavy lab's own median over many.
+	light := comparison{changes: slices.DeleteFunc(slices.Clone(c.changes), func(lab *change) bool { return 3*lab.weight > weighted.Sum(c.current.roster) })}
 	// Late in training a transformer's labs all agree less in the sketches than in the signatures.
-	offset := min(c.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lab.agreement }), 0)
+	offset := min(light.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lab.agreement }), 0)
 	for index := range len(lowestAgreements{}) {
-		tolerance := stripeDeviationMargin * c.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lowest[lab][index] })
+		tolerance := stripeDeviationMargin * light.findQuantile(1, 2, func(lab *change) float64 { return lowest[lab].getMean() - lowest[lab][index] })
+		if len(light.changes) < len(c.changes) {
+			tolerance += singlePeerDeviations * c.getNoise()
+		}
 		for _, lab := range c.changes {
 			expected := sketchAgreementRatio*min(lab.agreement, 0) + offset
 			lab.hiddenOpposition = max(lab.hiddenOpposition, expected-tolerance-lowest[lab][index])

@@ -1,6 +1,6 @@
 # Attackers who give false scores can cost an honest lab credit
 
-Status: open
+Status: fixed
 
 **Found by** a model-run developer, in the first run of the whole attack matrix with unequal labs.
 
@@ -20,9 +20,13 @@ The noise of an honest effect then reached -63 units.
 
 Two of the three are of the seed 3, which was included because it had failed under that rule. The whole magnitude as the bound did no better in 16 other runs.
 
-**What remains.** With uneven data, an honest lab's update can raise most other labs' loss for several rounds. A useless update has the effect 0, and false scores lift it. The honest lab then falls short of the typical effect.
+**What remained.** With uneven data, an honest lab's update can raise most other labs' loss for several rounds. A useless update has the effect 0, and false scores lift it. The honest lab then falls short of the typical effect.
 
 Likewise, `targeted_scores` from round 1 took credit from the slowest of 10 equal-weight labs, whose effect is near 0: it earned 50% in 24 rounds on the seed 4201, and 75% in 12 rounds on one of the seeds 20 to 49.
 **That is a cost of [the rule for new labs](../allowances.md#the-new-lab-replaced-by-a-rule).** With their earlier allowance, none of these 31 seeds lost credit.
 
-**Tests.** The case `tiny updates` of `TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit` fails without the fix. Its case `fixed direction` and `TestFalseScoresAimedAtANewLabCostItNoCredit` are expected to fail, and run on request.
+**Fix.** An effect adds harm only if it is negative while the typical one is clearly positive ([honest credit](../honest-credit.md#effects)). No lab lost credit in 72 such runs on new seeds. Its reputation can still fall.
+
+**Tests.** `TestUselessUpdatesOfAThirdOfTheWeightCostNoHonestCredit` and `TestFalseScoresAimedAtANewLabCostItNoCredit`.
+
+**Cost.** A mild gradient ascent on a GPT is always paid, instead of in 9 to 29% of the rounds.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A lab with over two thirds of the weight has no score, and its single noisy measurement is every bound of the other labs' scores. Each light lab was expected to reach the typical light lab's effect, and their mean deficit was taken without the heavy lab.
 
-**Fix.** Effects add no harm while a lab with over a third of the weight takes part. An unscored lab counts in the mean with the typical effect. [Honest credit](../honest-credit.md#effects) has the figures.
+**Fix.** Effects add no harm while a lab with over a third of the weight takes part. An unscored lab counts in the mean with the typical effect. The hidden opposition, which also rested on one cosine to the heavy lab, has a larger tolerance there. [Honest credit](../honest-credit.md#effects) has the figures.
 
 **Test.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation`.
 

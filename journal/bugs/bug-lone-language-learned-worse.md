@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** The update of a lone language is larger than the others', and is clipped. The cause of the first gap is unknown, and may be noise.
 
-With fragments, a result of 2 bits also loses much of a light lab's share. `one_fast_languages` then ends 36% above DiLoCo, and 2.7% with `result_bits = 4` ([runs](../matrices-0.5.0.md#honest-labs)). No test covers that part.
+With fragments, a result of 2 bits also loses much of a light lab's share. That is [no longer the default](bug-narrow-result-drops-light-labs.md).
 
 **Attempts.** [Weights](../weights.md#what-is-not-fixed) has the variants. The best gives one light attacker far more influence, and changes the aggregate, which needs a new protocol version.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A result of 2 bits has the levels 1 and 3, and no dither. Where a heavy lab's values of 1 bit dominate the mean, most magnitudes get the same level, and little but that lab's signs remains.
 
-**Fix.** `genesis create` keeps `result_bits = 4` with fragments. On the second set of texts the case then ends 0.0% above DiLoCo. [Honest credit](../honest-credit.md) has the other cases.
+**Fix.** `genesis create` keeps `result_bits = 4` with fragments. The case then ends 2.3% above DiLoCo on a new seed. [The matrices](../matrices-0.6.0.md#honest-labs) have the other cases.
 
 **Test.** `TestFoundingSettingsFollowTheModelAndTheLinks`.
 

@@ -11,6 +11,10 @@ In 44 rounds the two victims earned 84% and 80% of their credit, and the attacke
 
 **Attempts.** A tolerance of the squared cosine to the typical lab's nearest peer paid both victims, but also all of `mix:noise=1` on the GPT. A longer history only moves the limit.
 
+**Fixed part.** An update with a part that only the current model explains is not judged by the earlier updates that resemble it ([honest credit](../honest-credit.md#predictions)). On the seeds 12 and 13 of `long_epochs`, honest labs earned 440 of 440 credits instead of 437.
+
+**What remains.** An attacker can subtract its prediction from its own training. The victim's update then opposes that earlier one, exactly as the update of a lab that subtracts does. Sparing it would pay every subtraction.
+
 **Workaround.** Shuffle each epoch, with a private seed.
 
-**Test.** `TestLabThatAttackersPredictIsPaid`, whose case `prediction` is expected to fail.
+**Test.** `TestLabThatAttackersPredictIsPaid`, whose case `subtracted prediction` is expected to fail.

@@ -138,6 +138,7 @@ LARGE_CASES = {
     ),
     "embedding_mlp": Case(EmbeddingMLP, VOCABULARY_RECIPE, 20),
     "long_epochs": Case(epoch_steps=10 * SMALL_RECIPE.steps_per_round, round_count=44),
+    "overfitting_heavy_lab": Case(choose_text=alternate_languages, list_speeds=list_log_normal_speeds, epoch_steps=32),
     "gpt_1m": Case(recipe=replace(RECIPE_1M, steps_per_round=8), round_count=30),
     "gpt_1m_low_rate": Case(recipe=replace(RECIPE_1M, steps_per_round=8, learning_rate=0.0003), round_count=30),
     "gpt_2m": Case(

@@ -210,14 +210,16 @@ func TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation(t *testing.T) {
 				t.Skip("slow test")
 			}
 			options := testOptions
-			options.Attacks, options.Seeds, options.LabWeights, options.LabCount, options.AttackerShare = []string{AttackNone}, []uint64{1}, weights, len(weights), 0
+			options.Attacks, options.Seeds, options.LabWeights, options.LabCount, options.AttackerShare = []string{AttackNone}, []uint64{1, 6304}, weights, len(weights), 0
 			options.StripeCount, options.ParameterCount, options.RoundCount = 4, 20_000, 40
-			result, reputations := runMatrix(t, options).Results[1], make([]float64, len(weights))
-			for _, contribution := range slices.Concat(result.Contributions...) {
-				reputations[contribution.Participant] += contribution.Reputation / float64(options.RoundCount)
-			}
-			if result.WorstLabPaid < 0.97 || slices.Min(reputations) < 0.9 {
-				t.Errorf("%.2f of the worst lab's updates are paid, and the mean reputations are %.2f, expected at least 0.97 and 0.9", result.WorstLabPaid, reputations)
+			for _, result := range runMatrix(t, options).Results {
+				reputations := make([]float64, len(weights))
+				for _, contribution := range slices.Concat(result.Contributions...) {
+					reputations[contribution.Participant] += contribution.Reputation / float64(options.RoundCount)
+				}
+				if result.WorstLabPaid < 0.97 || slices.Min(reputations) < 0.9 {
+					t.Errorf("seed %d: %.2f of the worst lab's updates are paid, and the mean reputations are %.2f, expected at least 0.97 and 0.9", result.Seed, result.WorstLabPaid, reputations)
+				}
 			}
 		})
 	}
