@@ -10,4 +10,8 @@ Status: fixed
 
 **Fix.** A full node keeps each lab's last 8 such headers, and compares a new one with them. A lab can evade that with 8 headers of other rounds in between, and gains nothing by it: the round is decided.
 
-**Test.** `TestTwoHeadersOfAnOldRoundAreEvidence`.
+The first version took only headers that were over 8 rounds late. A model-run tester sent one header 3 rounds late and the other 11: the first was neither stored nor kept. Every header that arrives after its round now counts as late.
+
+**What remains.** Late headers are not gossiped, so two that reach disjoint sets of full nodes never meet. Neither has any effect.
+
+**Tests.** `TestTwoHeadersOfAnOldRoundAreEvidence` and `TestLateHeaderIsComparedAfterItsRoundHasLeftTheMemory`.

@@ -23,7 +23,7 @@ type headerIndex struct {
 	rounds map[uint64]*roundHeaders
 	// pending holds, by sender, headers of rounds that the node has neither opened nor seen decided.
 	pending map[genesis.Participant][]certificate.Header
-	// old holds, by lab, the last rememberedRounds headers that arrived for finished rounds which rounds lacks.
+	// old holds, by lab, the last rememberedRounds headers that arrived after their round had finished.
 	old map[genesis.Participant][]certificate.Header
 	// suspects are headers that the nodes that decided their round may not know. submission sends them the first ones.
 	suspects   []certificate.Header
@@ -159,6 +159,8 @@ func (m *Machine) receiveHeaders(input *Input) (wereKnown bool) {
 			}
 			if _, found := round.first[header.Participant]; found {
 				knownCount++
+			} else if round.submitted == nil {
+				m.recordOldHeader(header) // The Store does not get it, and rounds soon drops it.
 			}
 			m.submitHeader(round, header)
 		case header.Round > m.head.CertifiedRound && !slices.ContainsFunc(b.pending[input.Peer], header.SameContent):

@@ -38,3 +38,19 @@ func TestTwoHeadersOfAnOldRoundAreEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestLateHeaderIsComparedAfterItsRoundHasLeftTheMemory(t *testing.T) {
+	for firstAge := range rememberedRounds + 2 {
+		c := newCluster(t, 4)
+		n := c.nodes[0]
+		for payload, roundCount := range []int{2 + firstAge, rememberedRounds + 1} {
+			for range roundCount {
+				c.certifyRound(c.nodes, certificate.Value{})
+			}
+			n.ServeCall(c.Now(), c.requireInput(Server{n.store}.ReadRequest(4, encodeHeaderSubmission(c.signHeader(2, byte(payload))))))
+		}
+		if count := len(n.Ready().Evidence); count != 1 {
+			t.Errorf("first header at the age of %d rounds: %d proofs, expected 1", firstAge, count)
+		}
+	}
+}
