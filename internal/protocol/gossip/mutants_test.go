@@ -29,6 +29,8 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"a chain that waits for the admission limit expires", "../dag/fetch.go", " || b.findDeferred(pending.Creator) != nil", ""},
 		{"redundant input is free", "receive.go", "r.reportExcess(creator)", ""},
 		{"duplicates of new items are charged", "account.go", "a.redundant.Refund(float64(r.itemBytes - a.refundedItemBytes))", ""},
+		{"requested items are charged", "requested.go", "p.requestedRuns[stream] = runs\n\tr.refundRequested(p, byteCount)", ""},
+		{"the hellos of a reopened round are charged", "receive.go", "p.account.hellos.Take(r.now, HelloLimit, 1)", "false"},
 		{"resending is free", "account.go", "p.account.resent.Charge(r.now, r.getResendLimit(), float64(byteCount))", ""},
 		{"a new link forgives invalid input", "account.go", "r.accounts[creator].isFaulty = true", ""},
 		{"lag does not lengthen the tick", "round.go", "r.timing.OverloadTick(r.core.Load.GetLag(r.now))", "0"},

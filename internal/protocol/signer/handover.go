@@ -45,6 +45,21 @@ func (s *Signer) drawSession() {
 	h.session, h.namedRound = certificate.Session(max(s.options.Random.Uint64(), 1)), noRound
 }
 
+// drawOrderedSession replaces the unused session by one that exceeds those of all processes that first registered before round.
+func (s *Signer) drawOrderedSession(round uint64) {
+	s.handover.session = certificate.Session(round<<32 | s.options.Random.Uint64()>>32)
+}
+
+// isSuccessor reports whether other proves that a rival has run after this process's start, and that the rival is the one to continue.
+func (s *Signer) isSuccessor(other certificate.Registration) bool {
+	if s.head.Config.Settings.Has(genesis.RuleSessions) {
+		return s.isRival(other.Session) && other.Round > s.handover.namedRound
+	}
+	// No decision orders the processes, so their sessions do. A dead predecessor can have been one round ahead of a quorum, and not two.
+	first := s.registration.firstConfirmedRound
+	return s.isRival(other.Session) && other.Session > s.handover.session && first > 0 && other.Round > first+1
+}
+
 // finishHandover forgets the earlier sessions once the open round names the own one. A new key of the lab starts with session 0.
 func (s *Signer) finishHandover() {
 	sessions := []certificate.Session{0, s.handover.session}

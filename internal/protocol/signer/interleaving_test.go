@@ -222,9 +222,10 @@ func TestNoInterleavingOfProcessesSignsTwiceWithoutSessions(t *testing.T) {
 	for _, copiesRunningNodes := range []bool{false, true} {
 		t.Run(fmt.Sprint("copiesRunningNodes=", copiesRunningNodes), func(t *testing.T) {
 			t.Parallel()
-			// Rivals never exit in such rounds, so they leave few with a signature.
-			if roundCount, headerCount, _, _ := runInterleavings(t, copiesRunningNodes, useVersionWithoutSessions); 20*headerCount < roundCount {
-				t.Errorf("expected a header in at least a twentieth of the rounds")
+			// A copy of a running node skips rounds as after a crash.
+			roundsPerModel := map[bool]int{false: 10, true: 20}[copiesRunningNodes]
+			if roundCount, _, modelCount, _ := runInterleavings(t, copiesRunningNodes, useVersionWithoutSessions); roundsPerModel*modelCount < roundCount {
+				t.Errorf("expected a model in at least one of %d rounds", roundsPerModel)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,8 @@ type registration struct {
 	// confirmedRound is the last round in which a quorum has known no other process, and neededRound the last one that
 	// may lack a quorum without this node's events.
 	confirmedRound, neededRound uint64
+	// firstConfirmedRound is the first value of confirmedRound above 0.
+	firstConfirmedRound uint64
 }
 
 // tally counts the replies to one query. otherCount is the number of other full nodes.
@@ -67,6 +70,9 @@ func (s *Signer) updateRegistration() {
 func (s *Signer) signRegistration(round uint64) {
 	r, record, h := &s.registration, &s.record, &s.handover
 	if r.Round == 0 {
+		if !s.head.Config.Settings.Has(genesis.RuleSessions) {
+			s.drawOrderedSession(round)
+		}
 		h.earlier = append(h.earlier, s.head.Sessions.Get(s.role.Self), h.decided)
 		if !slices.ContainsFunc(record.Sessions, func(session certificate.Session) bool { return s.isUncertain(round, session) }) {
 			record.LockID = s.options.LockID
@@ -146,7 +152,7 @@ func (s *Signer) checkOwnRegistration(peer genesis.Participant, other certificat
 	if !s.role.IsMember || !other.NamesSession() || other.Participant != s.role.Self || other == r.Registration || other.Verify(s.head.Config) != nil {
 		return
 	}
-	if other.Round > s.handover.namedRound && s.isRival(other.Session) {
+	if s.isSuccessor(other) {
 		// The process stops before the decision that would replace it, so that the two do not compete for links.
 		s.yieldToSuccessor(fmt.Sprintf("it has registered with participant %d", peer))
 	}
@@ -194,6 +200,7 @@ func (s *Signer) countReply(reply *nodepb.RegistrationReply) {
 
 func (s *Signer) confirmRound() {
 	r := &s.registration
+	r.firstConfirmedRound = cmp.Or(r.firstConfirmedRound, r.Round)
 	r.confirmedRound, r.countTime, r.replyTimeout = r.Round, machine.At(s.now+s.timing.SlowCallAge), machine.Deadline{}
 	if s.AdoptsOwnEvents(r.Round) {
 		s.addSession(s.head.Sessions.Get(r.Participant))

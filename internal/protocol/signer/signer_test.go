@@ -3,6 +3,8 @@ package signer
 import (
 	"cmp"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -536,6 +538,57 @@ func TestAbstentionEndsAfterTwoRoundsIfNoDecisionNamesASession(t *testing.T) {
 	for range 4 {
 		if c.advanceRound(p, rival); rival.GetPermission() != PermitNothing {
 			t.Fatalf("a second process has permission %d in round %d", rival.GetPermission(), rival.rounds.open.Number)
+		}
+	}
+}
+
+func TestReplacedProcessStopsIfNoDecisionNamesASession(t *testing.T) {
+	for seed := range uint64(16) {
+		c := newCluster(t, 4, 4, useVersionWithoutSessions)
+		c.random = rand.New(rand.NewPCG(seed, 0))
+		frozen := c.startProcess(c.newFirstRecord())
+		c.advanceRound(frozen)
+		replacement := c.startProcess(nil)
+		replacement.requirePermissions(PermitNothing, PermitNothing, PermitHeader)
+		frozen.followCluster()
+		c.peers[1].AddPeer(c.Now(), 0)
+		replacement.receiveFrom(1)
+		if !errors.Is(frozen.GetStopCause(), ErrKeyInUse) || replacement.GetStopCause() != nil {
+			t.Fatalf("seed %d: the replaced process has error %v and its replacement %v, expected only the first to stop", seed, frozen.GetStopCause(), replacement.GetStopCause())
+		}
+		for range 3 {
+			c.advanceRound(replacement)
+		}
+		replacement.requirePermissions(PermitHeader)
+	}
+}
+
+func TestOneOfTwoProcessesThatStartTogetherStopsIfNoDecisionNamesASession(t *testing.T) {
+	for seed := range uint64(16) {
+		c := newCluster(t, 4, 4, useVersionWithoutSessions)
+		c.random = rand.New(rand.NewPCG(seed, 0))
+		processes := []*process{c.startProcess(nil), c.startProcess(nil)}
+		for range 12 {
+			slices.Reverse(processes)
+			c.advanceRound(processes...)
+		}
+		running := slices.DeleteFunc(processes, func(p *process) bool { return p.GetStopCause() != nil })
+		if len(running) != 1 {
+			t.Fatalf("seed %d: %d processes run, expected 1", seed, len(running))
+		}
+		running[0].requirePermissions(PermitHeader)
+	}
+}
+
+// The predecessor can have opened the round after the one in which a quorum confirms its successor.
+func TestDeadPredecessorStopsNoProcessIfNoDecisionNamesASession(t *testing.T) {
+	c := newCluster(t, 4, 4, useVersionWithoutSessions)
+	p := c.startProcess(c.newFirstRecord())
+	predecessor := certificate.Registration{Round: 6, Generation: 1, Session: math.MaxUint64}.Sign(c.Config.NetworkID, c.Keys[0])
+	for range 4 {
+		c.advanceRound(p)
+		if p.checkOwnRegistration(1, predecessor); p.GetStopCause() != nil {
+			t.Fatal(p.GetStopCause())
 		}
 	}
 }
