@@ -23,3 +23,4 @@ A further bucket bounds those refunds by what a correct sender's own budget allo
 **Tests.** `TestAnswersToRepairRequestsAreNotCharged`, `TestCorrectSenderIsNotChargedAfterRandomStalls` and `TestProvokedRequestsLeaveAFloodBounded`.
 `TestEveryLimitOfAReceiverCoversACorrectSender` compares the fixed limits. `TestDelayedGossipSuspendsNoHonestNode` runs the plan on request, in 7 minutes and 10 GB.
 It passes on 0.5.0 with this fix alone. Protocol version 6 has another network id, and so draws another run.
+`TestDelayedGossipChargesNoCorrectNodeInAnyNetwork` does not depend on the id: it gives 32 nodes the plan's delays and large notes. It passed for 100 ids, and without the fix it failed for all 24 that were tried.

@@ -49,6 +49,7 @@ type testNode struct {
 	notes            []Note
 	faulty           []genesis.Participant
 	receivedBytes    int
+	chargedCost      int
 	sawUnknownOwn    bool
 	cutAt, decidedAt time.Duration
 }
@@ -128,6 +129,9 @@ func (n *network) handleReady(node *testNode, ready Ready) {
 	node.records, node.notes = append(node.records, ready.Records...), append(node.notes, ready.Notes...)
 	node.faulty, node.sawUnknownOwn = append(node.faulty, listDisconnected(ready)...), node.sawUnknownOwn || ready.UnknownOwnEvent
 	node.keys = append(node.keys, ready.Keys...)
+	for _, charge := range ready.Charges {
+		node.chargedCost += charge.Cost
+	}
 	if ready.Cut {
 		node.cutAt = n.Now()
 	}

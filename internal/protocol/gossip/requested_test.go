@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 // linkedPair is two correct nodes, of which the receiver gets nothing from the sender during a stall.
@@ -120,6 +122,40 @@ func TestCorrectSenderIsNotChargedAfterRandomStalls(t *testing.T) {
 		if l.runFor(10*time.Second, false); l.cost > 0 {
 			t.Errorf("seed %d: the cost is %d, expected 0", seed, l.cost)
 		}
+	}
+}
+
+// As in fault plan 5005, 5% of the messages stall their link for up to 15 s. Large notes stand for the items of 600 nodes.
+func TestDelayedGossipChargesNoCorrectNodeInAnyNetwork(t *testing.T) {
+	const nodeCount, networkCount = 32, 4
+	for index := range networkCount {
+		t.Run(fmt.Sprint("network ", index), func(t *testing.T) {
+			t.Parallel()
+			n := newNetworkOf(t, testnetwork.New(nodeCount, nodeCount, func(file *genesis.File) { file.Name = fmt.Sprint("network-", index) }))
+			var lastArrivals [nodeCount][nodeCount]time.Duration
+			n.getDelay = func(from, to int) time.Duration {
+				arrival := n.Now() + n.delay
+				if n.random.IntN(20) == 0 {
+					arrival += time.Duration(n.random.Int64N(int64(15 * time.Second)))
+				}
+				lastArrivals[from][to] = max(lastArrivals[from][to]+1, arrival)
+				return lastArrivals[from][to] - n.Now()
+			}
+			n.connectAll()
+			for creator := range nodeCount {
+				for sequence := range 16 {
+					n.Schedule(time.Second+time.Duration(sequence)*20*time.Millisecond, func() {
+						n.publishNote(creator, NoteAttestation, bytes.Repeat([]byte{byte(sequence)}, 2000))
+					})
+				}
+			}
+			n.RunSteps(time.Minute, time.Second, func() {})
+			for _, node := range n.nodes {
+				if node.chargedCost > 0 || len(node.faulty) > 0 || len(node.notes) < 16*(nodeCount-1) {
+					t.Errorf("node %d has charged %d, disconnected %v and received %d notes, expected no charge and all notes", node.index, node.chargedCost, node.faulty, len(node.notes))
+				}
+			}
+		})
 	}
 }
 
