@@ -20,6 +20,8 @@ One shared pool alone would let faulty labs stop all calls. Closing the connecti
 
 **Result.** 199 labs that hold partial frames on two connections, and unread responses on two, take 0.98 GB of live heap, including the shared slots.
 A real node with a small model peaked at 1.65 GB resident in one run, in which they requested a recipe of 1 MB 64 times each. Its rounds went on.
+When they also reconnect every 8 s, what they held becomes garbage, and a small model's `GOGC` of 250 lets the heap reach 3.5 times the live one. Over 14 reconnections the node reached 2.8 GB, and in a shorter run 2.9 GB.
+With `GOGC=10` it peaked at 1.05 GB and then stayed below 1 GB, so nothing leaks, and the computed bound is about 3.3 GB. The true model size was not run.
 
 **Cost.** While the shared slots are taken, a peer's calls on one channel are answered one after another.
 
