@@ -45,6 +45,8 @@ func (d *fakeDAG) FindHeader(genesis.Participant) (certificate.Header, bool) {
 	return *d.header, true
 }
 
+func (d *fakeDAG) ListRegistrations(genesis.Participant) []certificate.Registration { return nil }
+
 func (d *fakeDAG) GetHeight(genesis.Participant) uint32 { return uint32(len(d.events)) }
 
 func (d *fakeDAG) FindEvent(_ genesis.Participant, sequence uint32) (certificate.EventClaim, bool) {

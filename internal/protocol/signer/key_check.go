@@ -81,7 +81,7 @@ func (s *Signer) startKeyCheck(isRepeat bool) {
 	if len(peers) == 0 {
 		return
 	}
-	replied, pending := map[genesis.Participant]bool{}, map[genesis.Participant]bool{}
+	replied, pending, withoutRival := map[genesis.Participant]bool{}, map[genesis.Participant]bool{}, map[genesis.Participant]bool{}
 	startTime, failureCount, enoughTime := s.now, 0, time.Duration(0)
 	c.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
 		Peers: fetch.NewRotation(peers, nil), Required: len(peers), BuildRequest: c.buildRequest,
@@ -101,8 +101,13 @@ func (s *Signer) startKeyCheck(isRepeat bool) {
 			if !result.IsPending {
 				delete(pending, peer)
 			}
+			if s.excludesRival(result) {
+				withoutRival[peer] = true
+			}
 			// The timeout is relative to enoughTime, so that faulty peers cannot extend it with further replies.
 			switch {
+			case len(withoutRival) >= s.head.Config.Quorum():
+				c.timeout, c.mustRepeat = machine.At(s.now), false
 			case len(replied) < minReplyCount:
 			case len(pending) > 0:
 				c.timeout = machine.At(enoughTime + s.timing.KeyCheckTimeout)
@@ -115,6 +120,13 @@ func (s *Signer) startKeyCheck(isRepeat bool) {
 			return !result.IsPending
 		},
 	})
+}
+
+// excludesRival lets a node that restarts in place resume its upload without waiting for faulty peers. The ended predecessor has signed
+// the header of the round, so any other process must register in that round, and a quorum includes a node of its sample.
+func (s *Signer) excludesRival(reply *nodepb.KeyCheckReply) bool {
+	open := s.rounds.open
+	return s.handover.hasPredecessorEnded && open.OwnHeader != nil && reply.RoundWithoutRegistration == open.Number
 }
 
 func (s *Signer) checkKeyProof(peer genesis.Participant, signature []byte) {

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -26,6 +28,10 @@ type keyCheckTest struct {
 	slowPeers []genesis.Participant
 	// lockID is that of the second process.
 	lockID string
+	// headerRound, if not 0, is the open round of the second process, whose WAL has a header.
+	headerRound uint64
+	// pendingPeers are faulty, and reply that a challenge is pending.
+	pendingPeers []genesis.Participant
 }
 
 // newKeyCheckTest returns a network whose only light node is participant fullNodeCount.
@@ -69,12 +75,18 @@ func (k *keyCheckTest) runSecondProcess(record *Record) (second *Signer, dialTim
 		options.Head.CertifiedRound = 0
 	}
 	second = New(k.Now(), options)
+	if k.headerRound > 0 {
+		second.OpenRound(Round{Number: k.headerRound, Self: k.role.Self, OwnHeader: new(certificate.Header)})
+	}
 	calls := map[time.Duration][]machine.Call{}
 	k.RunSteps(15*time.Second, step, func() {
 		for _, call := range calls[k.Now()] {
 			if !slices.Contains(k.frozenPeers, call.Peer) {
 				result := machine.CallResult{ID: call.ID, Peer: call.Peer}
 				result.Response, result.Err = k.peers[call.Peer].ServeCall(k.Now(), k.role.Self, call.Request)
+				if slices.Contains(k.pendingPeers, call.Peer) {
+					result.Response = nodepb.Encode(&nodepb.SignerReply{KeyCheck: &nodepb.KeyCheckReply{IsPending: true}})
+				}
 				second.HandleCallResult(k.Now(), result)
 			}
 		}
@@ -191,12 +203,42 @@ func TestProofFromAnEarlierSearchDoesNotStopAProcess(t *testing.T) {
 	}
 }
 
-// The directory's lock shows that its own last process has ended, and says nothing about a process on a copy.
-func TestMistakenStartInPlaceFindsALightNodeWhoseUplinksAnswerAfterTheQuorum(t *testing.T) {
+// newRestartTest returns a network of 10 full nodes in round 5, and the record of a light node that has published in it and crashed.
+func newRestartTest(t *testing.T) (*keyCheckTest, *Record) {
 	k := newKeyCheckTest(t, 10, 10)
-	k.linkedPeers, k.lockID = catchup.ListInitialUplinks(k.role), "lock"
-	k.slowPeers = k.linkedPeers
+	k.lockID, k.headerRound = "lock", 5
 	record := k.newCrashRecord()
 	record.LockID = k.lockID
-	k.requireRefusedStart(record)
+	return k, record
+}
+
+func TestLightNodeThatHasPublishedInTheOpenRoundWaitsForNoFaultyFullNode(t *testing.T) {
+	k, record := newRestartTest(t)
+	k.frozenPeers, k.pendingPeers = []genesis.Participant{3}, []genesis.Participant{0, 6}
+	second, dialTime, err := k.runSecondProcess(record)
+	if err != nil || dialTime >= second.timing.RequestTimeout || second.registration.confirmedRound == 0 {
+		t.Errorf("error %v, dial time %v, expected a dial after the first replies and a registration", err, dialTime)
+	}
+}
+
+// The directory's lock shows that its own last process has ended, and says nothing about a process on a copy.
+func TestMistakenStartFindsALightNodeWhoseUplinksAnswerAfterTheQuorum(t *testing.T) {
+	for name, edit := range map[string]func(*keyCheckTest){
+		"no header":                   func(k *keyCheckTest) { k.headerRound = 0 },
+		"header of an earlier round":  func(k *keyCheckTest) { k.headerRound = 4 },
+		"copy of the running process": func(k *keyCheckTest) { k.lockID = "other lock" },
+		"replacement that has registered with a sample": func(k *keyCheckTest) {
+			for _, peer := range k.peers[:k.Config.FaultBound()+1] {
+				peer.serveRegistration(certificate.Registration{Participant: k.role.Self, Round: 5, Generation: 1, Session: 7})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k, record := newRestartTest(t)
+			k.linkedPeers = k.Config.FullNodes[1 : k.Config.FaultBound()+1]
+			k.slowPeers = k.linkedPeers
+			edit(k)
+			k.requireRefusedStart(record)
+		})
+	}
 }

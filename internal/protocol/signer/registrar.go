@@ -71,7 +71,11 @@ func (s *Signer) serveKeyCheck(caller genesis.Participant, nonce []byte) *nodepb
 		}
 	}
 	hasSession := lab.latest.Round > 0 || s.head.Sessions.Get(caller) != 0
-	return &nodepb.KeyCheckReply{IsPending: s.now < lab.challengeEnd, Signature: lab.signature, HasSession: hasSession}
+	reply := &nodepb.KeyCheckReply{IsPending: s.now < lab.challengeEnd, Signature: lab.signature, HasSession: hasSession}
+	if round := s.rounds.open; round.DAG != nil && len(round.DAG.ListRegistrations(caller)) == 0 {
+		reply.RoundWithoutRegistration = round.Number
+	}
+	return reply
 }
 
 func (s *Signer) receiveProof(peer genesis.Participant, proof *nodepb.KeyProof) {
