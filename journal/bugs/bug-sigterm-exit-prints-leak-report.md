@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It no longer does.
 
-**Test.** Every case of `test_preemption.py` searches the ranks' output for the report.
+**Test.** `test_exit_prints_no_leak_report`.
 
-**Cost.** The exit takes as long as any other of a PyTorch program: 2 to 3 s on a busy host. The update is published before that.
+**Cost.** The exit takes as long as any other of a PyTorch program: 2 to 3 s on a busy host, and over 10 s in some of four two-rank jobs that shared three cores. The update is published before that.

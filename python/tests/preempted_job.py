@@ -5,6 +5,7 @@ a job. Unlike a fork of multiprocessing, a rank exits through the interpreter's 
 """
 
 import asyncio
+import gc
 import importlib.util
 import json
 import os
@@ -249,6 +250,7 @@ def fork_ranks() -> None:
     """Return only in a rank. The parent prints the process IDs of each job, and then their exit codes."""
     if importlib.util.find_spec("deepspeed"):
         importlib.import_module("deepspeed")
+    gc.freeze()  # The last collections of a rank would copy all pages of the libraries, which takes seconds.
     print("ready", flush=True)
     for line in sys.stdin:
         process_ids = []

@@ -188,7 +188,6 @@ def check_exit(case: Case, directory: Path, exit_codes: list[int]) -> None:
         if has_dead_worker or (case.handler != "flag" and re.search("by peer|Broken pipe", log)):
             expected.add(1)
         assert exit_code in expected, f"rank {rank} has exited with {exit_code}, expected one of {expected}"
-        assert "leaked" not in log, f"rank {rank} reports leaks"
         handler_count = len(read_events(directory, rank, "handler"))
         assert handler_count == (case.handler != "none"), f"the handler of rank {rank} has run {handler_count} times"
         if case.handler == "flag" and not has_dead_worker and case.stack != "lightning":

@@ -36,10 +36,11 @@ from jinhollow.termination import EXIT_CODE, watcher
 MAX_SECONDS = 10
 
 SCRIPT = """
-import os, signal, sys, time, torch
+import gc, os, signal, sys, time, torch
 from regression import Job
 
 job, is_stopping = Job(), False
+gc.freeze()  # The time limit is the client's, and not that of the interpreter's last collections.
 # The imports take longer than a case, so each is a fork. Unlike one of multiprocessing, it runs the atexit handlers.
 while True:
     mode, os.environ["JINHOLLOW_API_URL"], os.environ["JINHOLLOW_API_TOKEN"] = input().split()
@@ -297,6 +298,15 @@ def test_forked_worker_dies_of_its_own_signal(owner: object) -> None:
     worker.start()
     worker.join(TIMEOUT_SECONDS)
     assert worker.exitcode == -signal.SIGTERM and not watcher.poll_signal()
+
+
+def test_exit_prints_no_leak_report() -> None:
+    script = (
+        "import jinhollow.termination, regression; regression.Job().run_steps(1); jinhollow.termination.exit_process()"
+    )
+    options = {"cwd": Path(__file__).parent, "capture_output": True, "text": True, "timeout": TIMEOUT_SECONDS}
+    process = subprocess.run([sys.executable, "-c", script], check=False, **options)
+    assert process.returncode == EXIT_CODE and "leak" not in process.stderr
 
 
 FORK_SCRIPT = """
