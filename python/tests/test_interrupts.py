@@ -4,6 +4,7 @@ The exception is that of the program's handler, or that of a DataLoader whose wo
 The handler runs twice if both a batch system and torchrun send the signal.
 """
 
+import asyncio
 import contextlib
 import io
 import signal
@@ -18,7 +19,7 @@ from typing import Any
 import pytest
 import safetensors.torch
 import torch
-from support import wait_for_download
+from support import TIMEOUT_SECONDS, wait_for_download
 from test_lifecycle import wait_until
 from torch import nn
 
@@ -195,3 +196,17 @@ def test_handler_may_close_lab_during_step() -> None:
     optimizer.block_step = lambda: signal.raise_signal(signal.SIGTERM)
     optimizer.step()
     assert [update.tolist() for update in client.updates] == [[STEP_COUNT + 1] * 4] and not watcher._owners
+
+
+@pytest.mark.quick
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-event-loop-hides-sigterm.md")
+def test_steps_are_published_if_later_event_loop_handles_signal() -> None:
+    async def exit_on_signal() -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit)
+        signal.raise_signal(signal.SIGTERM)
+        await asyncio.sleep(TIMEOUT_SECONDS)
+
+    *_, lab = open_stepped_lab(client := MemoryClient())
+    with contextlib.suppress(SystemExit), lab:
+        asyncio.run(exit_on_signal())
+    assert client.updates

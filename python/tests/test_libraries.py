@@ -19,6 +19,8 @@ import pytest
 import torch
 import transformers
 from localnet import REPOSITORY
+from preempted_job import Case
+from preemption import run_case, start_server
 from pretrained import compute_language_loss, create_language_model, export_directory
 from ranks import start_ranks
 from regression import INITIAL, Job, evaluate_round
@@ -133,6 +135,15 @@ def test_deepspeed_steps_from_each_certified_model(start_network: StartNetwork, 
 )
 def test_deepspeed_is_exact(start_network: StartNetwork, tmp_path: Path, stage: str, dtype: torch.dtype) -> None:
     check_stack(start_network, tmp_path, f"deepspeed {stage}", dtype, 2)
+
+
+@require_package("deepspeed")
+def test_deepspeed_publishes_partitioned_masters_after_sigterm(binary: Path, tmp_path: Path) -> None:
+    with start_server() as server:
+        for stage in "123":
+            case = Case(f"deepspeed {stage}", 2, "flag", stall_phase="backward", stall_rank=1, has_master_weights=True)
+            (tmp_path / stage).mkdir()
+            run_case(server, binary, tmp_path / stage, case, TIMEOUT_SECONDS)
 
 
 def create_titan_model_config(parallelism: Any) -> Any:
