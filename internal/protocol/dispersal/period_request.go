@@ -14,7 +14,7 @@ import (
 type loadHistory struct {
 	// transferTimes holds those of the last rounds with updates, the newest first. An unmeasured one is 0.
 	transferTimes [4]time.Duration
-	// isOverloaded says that the last of those rounds lost an update for which the node's link had no room.
+	// isOverloaded says that the last of those rounds lost updates for which the links had no room.
 	isOverloaded bool
 }
 
@@ -24,10 +24,12 @@ type backlogMeter struct {
 	backlogTime time.Duration
 	// queued holds the unresolved updates that, at the last poll, had their key and lacked only chunks that were on offer.
 	queued lattice.Bits
+	// arriving holds the unresolved updates that had their key and a source when the grace period ended.
+	arriving lattice.Bits
 }
 
 // measureBacklog runs once per TransferPoll.
-func (r *Round) measureBacklog() {
+func (r *Round) measureBacklog(now time.Duration) {
 	if !r.closedAt.IsSet() || r.holders.demand != nil {
 		return
 	}
@@ -40,21 +42,38 @@ func (r *Round) measureBacklog() {
 			r.backlogs.queued.Remove(slot)
 		}
 	}
+	r.backlogs.arriving = r.advisor.transferMeter.overdue.Clone()
+	for slot := range r.backlogs.arriving.All() {
+		if r.entries[slot].state != stateRevealed || r.advisor.hasNoSource(now, genesis.Participant(slot)) {
+			r.backlogs.arriving.Remove(slot)
+		}
+	}
 }
 
 // recordLoad runs at the end of the round. An outage, a refusal or a slow lab loses updates on idle links, which is no overload.
 func (r *Round) recordLoad() {
 	meter, history := &r.advisor.transferMeter, &r.machine.load
+	// A round that accepts nothing can end before the first poll after the cut.
+	if closedAt, isClosed := r.closedAt.Get(); isClosed && r.holders.demand != nil {
+		r.advisor.measureTransfer(max(r.lastStep, closedAt), true)
+	}
 	if !meter.isDone || r.Consensus.GetTimely().IsEmpty() {
 		return
 	}
 	copy(history.transferTimes[1:], history.transferTimes[:])
-	history.transferTimes[0], history.isOverloaded = max(meter.sample, 1), false
-	for slot := range r.backlogs.queued.All() {
-		if r.entries[slot].state != stateAccepted && r.backlogs.backlogTime >= r.timing.Grace()/2 {
-			history.isOverloaded = true
+	history.transferTimes[0] = max(meter.sample, 1)
+	// Small updates fit into the request windows, however slow the link is. Faulty labs cannot account for a third of the weight.
+	history.isOverloaded = r.backlogs.backlogTime >= r.timing.Grace()/2 && r.sumLostWeight(r.backlogs.queued) > 0 ||
+		3*r.sumLostWeight(r.backlogs.arriving) >= r.Config.TotalWeight()
+}
+
+func (r *Round) sumLostWeight(updates lattice.Bits) (weight int) {
+	for slot := range updates.All() {
+		if r.entries[slot].state != stateAccepted {
+			weight += r.Config.Weight(genesis.Participant(slot))
 		}
 	}
+	return weight
 }
 
 // GetPeriodRequest returns the period exponent that a full node requests in a round with config and state. It is the least one

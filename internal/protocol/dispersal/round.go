@@ -356,7 +356,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 			r.holders.readAttestations(now)
 		}
 		r.deliveries.checkDeliveries(now)
-		r.measureBacklog()
+		r.measureBacklog(now)
 	}
 	r.uploads.window.updateStalls(now)
 	r.publisher.advancePublication(now)

@@ -63,3 +63,27 @@ publish = [{advised = true}, {nodes = "16-29", rounds = "5-", skip = true}]`)
 		t.Errorf("the periods are %v, expected over 2m in round 4 and 2m in round 13", periods)
 	}
 }
+
+// All that a node lacks fits into its request windows, so it sees no backlog.
+func TestOverloadOfASmallNetworkLengthensThePeriod(t *testing.T) {
+	for _, seed := range []int{1, 2, 3} {
+		report := parseScenarioRun(t, fmt.Sprintf(`
+seed = %d
+labs = 8
+full_nodes = 4
+rounds = 5
+genesis = {round_period = "10s", link_mbit = 1000}
+model = {parameters = 1_000_000, trainer = "synthetic"}
+publish = [{advised = true}]
+link = [{upload_mbit = 1, download_mbit = 1, round_trip = "20ms"}, {nodes = "light", upload_mbit = 100, download_mbit = 100, inbound = false}]
+`, seed)).run(t.Context())
+		requireSafety(t, report)
+		var acceptedCounts []int
+		for _, round := range report.Rounds {
+			acceptedCounts = append(acceptedCounts, round.TimelyHonestAcceptedCount)
+		}
+		if t.Log(acceptedCounts); len(acceptedCounts) != 5 || acceptedCounts[0] == 8 || slices.Min(acceptedCounts[3:]) < 8 {
+			t.Errorf("seed %d: the rounds accept %v updates, expected a loss in round 1 and all 8 from round 4 on", seed, acceptedCounts)
+		}
+	}
+}
