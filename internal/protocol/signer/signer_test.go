@@ -549,10 +549,9 @@ func TestReplacedProcessStopsIfNoDecisionNamesASession(t *testing.T) {
 		frozen := c.startProcess(c.newFirstRecord())
 		c.advanceRound(frozen)
 		replacement := c.startProcess(nil)
-		replacement.requirePermissions(PermitNothing, PermitNothing, PermitHeader)
+		replacement.requirePermissions(PermitNothing, PermitNothing, PermitHeader, PermitHeader, PermitHeader)
 		frozen.followCluster()
-		c.peers[1].AddPeer(c.Now(), 0)
-		replacement.receiveFrom(1)
+		replacement.checkOwnRegistration(1, frozen.registration.Registration)
 		if !errors.Is(frozen.GetStopCause(), ErrKeyInUse) || replacement.GetStopCause() != nil {
 			t.Fatalf("seed %d: the replaced process has error %v and its replacement %v, expected only the first to stop", seed, frozen.GetStopCause(), replacement.GetStopCause())
 		}
