@@ -371,6 +371,17 @@ def test_termination(name: str) -> None:
     assert (loop.node.submissions, loop.now) == (submissions, end_time)
 
 
+def test_model_that_has_skipped_a_load_is_dropped_if_termination_restarts() -> None:
+    loop = Loop(Node()).run_steps(120)
+    loop.now += 10
+    loop.schedule.begin_termination(loop.now)
+    assert loop.schedule.choose_action(loop.now, loop.node.get_view(loop.now)) == Action.LOAD
+    loop.weights.skip_load()
+    loop.termination_time = loop.now
+    loop.run_actions()
+    assert (list(loop.node.submissions), loop.weights.dropped_step_count, loop.loads[-1]) == ([1], 13, Source.BASE)
+
+
 def test_termination_ends_wait_of_close() -> None:
     loop = Loop(Node(), close_timeout=math.inf).run_steps(10)
     loop.termination_time = 30

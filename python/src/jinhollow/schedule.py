@@ -165,6 +165,8 @@ class Schedule:
         """
         if self.phase == Phase.CLOSED and self.view.round:
             self.weights.start_final_load()
+        elif self.weights.has_skipped_write:  # A further load would rebase the model from a base that it never had.
+            self.weights.invalidate_weights("the publication has failed after the next round had opened")
         self._dropped_counts = self._dropped_counts or [one.dropped_step_count for one in self.weights.fragments]
         self._close_time, self._termination_time = min(now, self._close_time), now
         if self.phase in (Phase.TRAINING, Phase.ENDING):

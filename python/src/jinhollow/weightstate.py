@@ -80,7 +80,7 @@ class WeightState:
         self._faulty_round_count = 0  # since the last backup
         self._has_fault = False  # in the present round
         self._has_base_moved = False
-        self._has_skipped_write = False
+        self.has_skipped_write = False
 
     @property
     def step_count(self) -> int:
@@ -193,7 +193,7 @@ class WeightState:
         if self._has_base_moved:
             self.start_base_load()
         else:
-            is_trained = self.contents == Contents.TRAINED and not self._has_skipped_write
+            is_trained = self.contents == Contents.TRAINED and not self.has_skipped_write
             self._start_load([Source.OWN] * len(self.fragments) if is_trained else self._list_restored_sources())
             self._drop_steps({index: one.local_step_count for index, one in enumerate(self.fragments)})
             for index in range(len(self.fragments)):
@@ -204,7 +204,7 @@ class WeightState:
 
     def skip_load(self) -> None:
         """End a load that has not written to the model. Only start_final_load may then change the model."""
-        self._has_skipped_write |= set(self.pending_sources) != {Source.OWN}
+        self.has_skipped_write |= set(self.pending_sources) != {Source.OWN}
         self.end_load()
 
     def _forget_steps(self, index: int) -> None:
