@@ -34,9 +34,22 @@ Only the last was built.
 - Taking the wakeup descriptor back at each step seemed enough. 2 of the first 40 random runs lost the signal in a backward pass that
   followed an event loop, so a training pass takes it back too.
 - `Work.wait` runs no handler, so the client waited for a callback. That [can abort the exit](bugs/bug-gloo-callback-aborts-exit.md).
+- A shorter wait seemed to be the fix for a job that did not exit. The cause was [Gloo's destructor](bugs/bug-abandoned-message-blocks-exit.md).
+
+## Random runs
+
+`python/tests/preemption.py` ran on three cores of a busy host, with a model of 816 parameters and at most two ranks.
+
+| Runs | Result |
+|---|---|
+| 40, first version | 2 missed the signal after an event loop |
+| 95 | 1 did not exit |
+| 44, four at a time | All published, but 8 had not exited 10 s later, and others took up to 9.8 s. The next row suggests that the time went to the interpreter's last collections |
+| 300 (seeds 1000 to 1299, which include those 44), three at a time, with `gc.freeze` before the fork | None failed. The slowest publication took 1.2 s, and the slowest exit 4.1 s |
 
 ## Costs
 
-- One more message per step, and two with a closure. With two ranks on three busy cores, a step of a tiny model took 5.7 to 8.3 ms instead of 6.2 to 6.9 ms.
+- One more message per step, and two with a closure. In six alternating runs with two ranks on a busy host, the median step of a tiny model took
+  5.6 to 8.3 ms instead of 5.4 to 6.9 ms.
 - With a handler, the step that is running at the signal is dropped and reported, unless the optimizer has begun it.
 - An evaluation with master weights writes a second copy of the fragments that it swaps.
