@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
@@ -28,6 +29,7 @@ from support import (
 from test_lifecycle import wait_until
 
 import jinhollow
+from jinhollow.messages import UploadState
 
 STEP_COUNT = 10
 
@@ -270,3 +272,33 @@ def test_close_reports_steps_that_it_could_not_publish(start_network: StartNetwo
         assert lab.close() == (not is_late)
     assert lab.has_certified_weights and holds_model(job, nodes[-1].create_client(), 1)
     assert lab.dropped_step_count == 3 * is_late
+
+
+@pytest.mark.parametrize("order", ["conflict in close", "conflict in step", "round is finalized"])
+def test_update_of_overlapping_job_is_not_taken_for_own(start_network: StartNetwork, order: str) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    client, observer = nodes[0].create_client(), nodes[0].create_client()
+    lab = job.open_lab(client, steps_per_round=None if order == "conflict in close" else 7, overlap=True)
+    start_round(nodes[:1], 3).result(TIMEOUT_SECONDS)
+    job.run_steps(6)
+    if order == "round is finalized":  # The step takes its snapshot during the download of model 1.
+        open_fragment, may_download = client.open_fragment, threading.Event()
+        client.open_fragment = lambda *arguments: may_download.wait(TIMEOUT_SECONDS) and open_fragment(*arguments)
+        start_round(nodes[1:], 1).result(TIMEOUT_SECONDS)
+        wait_until(lambda: lab._leader.synchronizer.view.is_superseded)
+        job.run_steps(1)
+        may_download.set()
+    else:
+        job.run_steps(1)
+    closing = start_thread(lab.close)
+    if order != "round is finalized":
+        wait_until(lambda: (upload := lab._leader.synchronizer.view.upload) and upload.state != UploadState.SENDING)
+        start_round(nodes[1:], 1).result(TIMEOUT_SECONDS)
+    for node in nodes:
+        node.create_client().get_status(2, TIMEOUT_SECONDS)
+    wait_until(lambda: closing.done() or observer.get_status().published)
+    start_round(nodes[1:], 2).result(TIMEOUT_SECONDS)
+    assert closing.result(TIMEOUT_SECONDS) and lab.dropped_step_count == 0
+    assert observer.get_status().finalized_round == 2
+    entries = [observer.get_contributions(number)[0] for number in (1, 2)]
+    assert [(entry["participant"], entry["steps"]) for entry in entries] == [(0, STEP_COUNT), (0, 7)]

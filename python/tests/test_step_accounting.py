@@ -16,6 +16,8 @@ pytestmark = pytest.mark.quick
 
 PERIOD, UPLOAD_SECONDS, WAIT_SECONDS = 20, 1, 0.5
 FAULTS = ["rejected", "late", "lost response", "invalid", "unmoved", "paused", "rollback", "no entry"]
+# Another trainer process has the accepted entry.
+FOREIGN_STATES = {"foreign": UploadState.ALREADY_PUBLISHED, "foreign and late": UploadState.NOT_STORED}
 
 
 @dataclass
@@ -43,6 +45,7 @@ class Node:
             states = {"late": UploadState.LATE, "lost response": UploadState.LATE, "invalid": UploadState.INVALID}
             state = states.get(self.faults[last_round], UploadState.QUEUED)
             state = UploadState.LATE if end_time > last_round * PERIOD else state
+            state = FOREIGN_STATES.get(self.faults[last_round], state)
             upload = Upload(last_round, UploadState.SENDING if now < end_time else state, min(now, end_time))
         is_paused, last_time = self.faults[number] == "paused", number * PERIOD - 2
         open_round = Round(number, tuple(self.hashes), Roster((1,), 0), PERIOD, is_paused, False, self.rollback_round)
@@ -53,6 +56,8 @@ class Node:
         fault, index = self.faults[number], number % len(self.hashes)
         end_time, steps, token_count = self.updates.get(number, (math.inf, set(), 0))
         is_accepted = end_time <= number * PERIOD and fault not in ("rejected", "late", "invalid")
+        if fault in FOREIGN_STATES:
+            is_accepted, steps, token_count = True, set(), 0
         is_moved = fault not in ("unmoved", "paused", "rollback")
         self.token_count += token_count * is_accepted
         if is_moved:
@@ -120,13 +125,16 @@ class Job:
         self.schedule.end_load(self.now)
 
 
+@pytest.mark.parametrize("fault_kinds", [FAULTS, [*FAULTS, *FOREIGN_STATES]], ids=["one trainer", "two trainers"])
 @pytest.mark.parametrize("fragment_count", [1, 8])
-def test_steps_are_published_once_or_reported(fragment_count: int, caplog: pytest.LogCaptureFixture) -> None:
+def test_steps_are_published_once_or_reported(
+    fragment_count: int, fault_kinds: list[str], caplog: pytest.LogCaptureFixture
+) -> None:
     closing_results = set()
     for seed in range(200):
         generator = random.Random(seed)
         caplog.clear()
-        kinds = generator.sample(FAULTS, generator.randint(1, 3))
+        kinds = generator.sample(fault_kinds, generator.randint(1, 3))
         faults = [generator.choice(kinds) if generator.random() < 0.3 else "" for _ in range(1000)]
         node = Node(faults, ["genesis"] * fragment_count, [[] for _ in range(fragment_count)])
         timeout = generator.choice([None, math.inf, 0, 15, 30])
@@ -142,7 +150,7 @@ def test_steps_are_published_once_or_reported(fragment_count: int, caplog: pytes
         if timeout is not None:
             assert job.now - close_time <= timeout + upload_count * UPLOAD_SECONDS + WAIT_SECONDS, seed
         if (last_round := job.schedule.round.number) > node.finalized_round and faults[last_round] != "invalid":
-            is_stored = faults[last_round] not in ("late", "lost response")
+            is_stored = faults[last_round] not in ("late", "lost response", *FOREIGN_STATES)
             faults[last_round] = "" if is_stored else "late"  # close() has warned that it lacks the round's result.
         node.get_view(job.now + PERIOD)
 

@@ -75,6 +75,11 @@ class UploadState(enum.Enum):
     QUEUED = enum.auto()
     """The node has stored the update and will deliver it. Only a RoundResult says whether it counts."""
     LATE = enum.auto()
+    """The round has ended. An attempt whose response was lost may have stored the update."""
+    NOT_STORED = enum.auto()
+    """The round has ended, and no attempt can have stored the update."""
+    ALREADY_PUBLISHED = enum.auto()
+    """The node has another trainer process's update for the round."""
     INVALID = enum.auto()
 
 

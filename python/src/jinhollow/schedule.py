@@ -76,7 +76,7 @@ class Update(enum.Enum):
     """It was not complete by then."""
     SUBMITTED = enum.auto()
     FOREIGN = enum.auto()
-    """An earlier trainer process has published it."""
+    """Another trainer process has published it."""
 
 
 class Schedule:
@@ -182,6 +182,8 @@ class Schedule:
             return Action.LOAD
         if not self._has_next_round(view):
             self.view = view
+        if self.update == Update.SUBMITTED and self.phase != Phase.CLOSED and self._is_update_foreign(view):
+            self._withdraw_snapshot()
         if self.phase == Phase.TRAINING:
             action = self._choose_training_action(now, view)
         elif self.phase == Phase.ENDING:
@@ -195,6 +197,19 @@ class Schedule:
         elif action == Action.CONTINUE:
             self._has_new_step, self._step_start_time = False, now
         return action
+
+    def _is_update_foreign(self, view: NodeView) -> bool:
+        """Report whether the node has an update for the present round that cannot be this process's."""
+        upload, result = view.find_upload(self.round.number), view.find_result(self.round.number)
+        if upload and upload.state != UploadState.NOT_STORED:
+            return upload.state == UploadState.ALREADY_PUBLISHED
+        return bool(result and result.accepted)
+
+    def _withdraw_snapshot(self) -> None:
+        # KeyboardInterrupt must find either the whole transition or none of it.
+        weights, phase = copy.deepcopy(self.weights), Phase.CLOSING if self.phase == Phase.DRAINING else self.phase
+        weights.withdraw_snapshot(self.round.fragment_index)
+        self.weights, self.update, self.phase = weights, Update.FOREIGN, phase
 
     def _has_next_round(self, view: NodeView) -> bool:
         return view.round is not None and (self.view.round is None or view.round.number > self.round.number)
@@ -315,9 +330,10 @@ class Schedule:
         weights.adopt_bases(view.round.base_hashes, index, ending, is_rolled_back=is_rolled_back)
         # Steps that were meant for the last round belong to this one, so close() publishes them.
         is_carried = ending in (Ending.MISSED, Ending.POSTPONED) and weights.has_unpublished_steps
-        self._has_round_work = is_carried and self.update != Update.FOREIGN
+        self._has_round_work = is_carried and not self.round.was_published
         if self._has_round_work:
             cause = "was too short" if ending == Ending.POSTPONED else "has missed its round"
+            cause = "has followed that of another process" if self.update == Update.FOREIGN else cause
             logger.info("round %d: the update %s; its steps go into the next one", self.round.number, cause)
         if self.phase in (Phase.CLOSING, Phase.DRAINING):
             self._enter_closing_round(now, view)

@@ -29,6 +29,7 @@ _MIN_STORED_BYTES_PER_SECOND = 50e6
 # A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
 _LAST_MODEL_TIMEOUT_SECONDS = 60.0
 _MAX_STEP_COUNT = 2**32 - 1
+_REFUSAL_STATES = {"invalid_update": UploadState.INVALID, "already_published": UploadState.ALREADY_PUBLISHED}
 
 
 def _list_hashes(status: Status) -> tuple[str, ...]:
@@ -244,8 +245,10 @@ class Synchronizer:
         index, scores = open_round.fragment_index, self._scorer.get_scores(open_round.number - len(self._bases))
         metadata = {"steps": min(submission.step_count, _MAX_STEP_COUNT), "scores": scores, **submission.report}
         update = self._transfers.encode_update(open_round.number, index, self.view.bases[index], metadata)
+        attempt_count = 0  # of those that may have stored the update
 
         def upload_update() -> UploadState:
+            nonlocal attempt_count
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.
             # A node that is not current takes the update too, and delivers it as soon as it can.
             status = self._waiter.fetch_status()
@@ -257,6 +260,7 @@ class Synchronizer:
             if status.not_signing_reason or status.round < open_round.number:
                 return UploadState.SENDING
             self._announce_view(**self._read_advice(open_round, status, time.monotonic()))
+            attempt_count += 1
             return self._send_update(open_round, update)
 
         try:
@@ -265,12 +269,13 @@ class Synchronizer:
                 self._waiter.stopped.wait(POLL_SECONDS)
         except ApiError as error:
             # A diverged round (NaN, or a value out of range) is lost, and the next one starts from certified weights.
-            state = UploadState.INVALID if error.code == "invalid_update" else UploadState.LATE
+            state, attempt_count = _REFUSAL_STATES.get(error.code, UploadState.LATE), attempt_count - 1
             if error.status != http.HTTPStatus.CONFLICT and state != UploadState.INVALID:
                 raise
             if error.code == "late":
                 self._record_upload(open_round, time.monotonic() - self._upload_start_time, is_late=True)
             logger.warning("round %d: update not published: %s", open_round.number, error)
+        state = UploadState.NOT_STORED if state == UploadState.LATE and not attempt_count else state
         self._announce_view(upload=Upload(open_round.number, state, time.monotonic()))
 
     def _send_update(self, open_round: Round, update: EncodedUpdate) -> UploadState:

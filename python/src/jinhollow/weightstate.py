@@ -122,6 +122,14 @@ class WeightState:
         self._submitted_token_count, self.carried_token_count = token_count, 0
         self._forget_steps(index)
 
+    def withdraw_snapshot(self, index: int) -> None:
+        """Undo record_snapshot."""
+        if self.contents == Contents.TRAINED:
+            self.fragments[index].step_count += self._submitted.step_count
+            self.fragments[index].training_periods += self._submitted.training_periods
+            self.carried_token_count += self._submitted_token_count
+        self._submitted, self._submitted_token_count = FragmentState(), 0
+
     def record_unchanged_snapshot(self, index: int) -> None:
         """Record that a fragment equals its base, so that it has nothing to publish."""
         if self.contents != Contents.INVALID:
