@@ -82,6 +82,7 @@ def train_deepspeed(stack: str, model: nn.Module, weights: Tensors, count: int, 
     is_bfloat16, (_, stage, *variant) = next(model.parameters()).dtype == torch.bfloat16, stack.split()
     zero: dict[str, Any] = {"stage": int(stage), "zero_hpz_partition_size": 2 if "secondary" in variant else 1}
     zero |= {"offload_optimizer": {"device": "cpu"}} if "offload" in variant else {}
+    zero |= {"round_robin_gradients": "round-robin" in variant}
     config = {"train_micro_batch_size_per_gpu": 1, "bf16": {"enabled": is_bfloat16}, "zero_optimization": zero}
     config |= {"zero_allow_untested_optimizer": True, "gradient_clipping": 0, "zero_force_ds_cpu_optimizer": False}
     config |= {"data_types": {"grad_accum_dtype": "fp32"}} if "gradients" in variant else {}
@@ -92,6 +93,9 @@ def train_deepspeed(stack: str, model: nn.Module, weights: Tensors, count: int, 
     ):
         engine, optimizer, _, _ = deepspeed.initialize(model=model, optimizer=optimizer, config=config)
     parameters = dict(model.named_parameters())
+    if "round-robin" in variant:  # DeepSpeed's accessors assume the parameters' original order.
+        run_loop(engine, optimizer, lambda: (engine.backward(engine()["loss"]), engine.step()), count, options)
+        return {name: parameter.detach().clone() for name, parameter in parameters.items()}
     if stage == "0":
         values = getattr(optimizer, "fp32_groups", [parameters.values()])[0]
         if "fused" in variant:

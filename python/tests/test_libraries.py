@@ -130,11 +130,44 @@ def test_deepspeed_steps_from_each_certified_model(start_network: StartNetwork, 
         *itertools.product(
             ["0 fused", "1 with float32 gradients", "2 with offload", "3 with offload"], [torch.bfloat16]
         ),
+        *itertools.product(["1 with round-robin order", "2 with round-robin order"], [torch.float32]),
     ],
     ids=str,
 )
 def test_deepspeed_is_exact(start_network: StartNetwork, tmp_path: Path, stage: str, dtype: torch.dtype) -> None:
     check_stack(start_network, tmp_path, f"deepspeed {stage}", dtype, 2)
+
+
+def initialize_deepspeed(model: nn.Module, zero: dict[str, Any], **config: Any) -> tuple[Any, Any]:
+    import deepspeed
+
+    os.environ["TORCH_EXTENSIONS_DIR"] = "extensions"
+    config |= {"train_micro_batch_size_per_gpu": 1, "zero_optimization": zero, "zero_allow_untested_optimizer": True}
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    with mock.patch("deepspeed.comm.torch.build_shm_op", lambda: None):  # It would compile an optional operator.
+        return deepspeed.initialize(model=model, optimizer=optimizer, config=config)[:2]
+
+
+def open_lab_with_unknown_layout() -> None:
+    engine, optimizer = initialize_deepspeed(copy.deepcopy(INITIAL), {"stage": 1})
+    with torch.no_grad():
+        for parameter in engine.parameters():
+            parameter.neg_()
+    jinhollow.Lab(engine, optimizer, steps_per_round=1).close()  # Stale master weights are no error.
+
+    def reverse_masters() -> None:
+        masters.copy_(optimizer.parallel_partitioned_bit16_groups[0][torch.distributed.get_rank()].flip(0))
+
+    masters, optimizer.refresh_fp32_params = optimizer.single_partition_of_fp32_groups[0].data, reverse_masters
+    reverse_masters()
+    with pytest.raises(jinhollow.UnsupportedError, match="cannot locate DeepSpeed's master weights of tensor"):
+        jinhollow.Lab(engine, optimizer, steps_per_round=1)
+
+
+@require_package("deepspeed")
+def test_deepspeed_unknown_layout_is_refused(start_network: StartNetwork, tmp_path: Path) -> None:
+    with start_ranks(start_network(INITIAL)[0], tmp_path, 2, open_lab_with_unknown_layout) as wait_for_ranks:
+        wait_for_ranks()
 
 
 @require_package("deepspeed")

@@ -12,7 +12,7 @@ from jinhollow.copies import HostFile
 from jinhollow.errors import UnsupportedError
 from jinhollow.fragments import Piece
 from jinhollow.tensors import Tensors, get_local_shard, is_finite, is_plain, locate_shard, select_partition
-from jinhollow.zero import DeepSpeedMasters, is_deepspeed_optimizer, locate_partition
+from jinhollow.zero import DeepSpeedMasters, is_deepspeed_optimizer
 
 MasterLookup = Callable[[torch.Tensor], torch.Tensor | None]
 """Returns the optimizer's copy of a parameter, if it has one."""
@@ -34,8 +34,8 @@ class MasterWeights:
     def __init__(self, parameters: Tensors, optimizers: Sequence[Any], lookup: MasterLookup | None) -> None:
         self._parameters, self._lookup = parameters, lookup
         self._deepspeed = [DeepSpeedMasters(other) for other in optimizers if is_deepspeed_optimizer(other)]
-        partitions = {key: locate_partition(parameter) for key, parameter in parameters.items() if self._deepspeed}
-        self.partitions = {key: box for key, box in partitions.items() if box}
+        partitions = {parameter: box for masters in self._deepspeed for parameter, box in masters.partitions.items()}
+        self.partitions = {key: partitions[one] for key, one in parameters.items() if one in partitions}
         """The elements whose copies this rank has, for each parameter of which it has further elements."""
         self._are_declared = bool(lookup or self._deepspeed)
         candidates = [other for other in optimizers if not is_builtin(other) or isinstance(other, ASGD)]
@@ -48,6 +48,8 @@ class MasterWeights:
         for optimizer in self._candidates:
             if "state" in vars(optimizer):
                 self._record_state(optimizer)
+        for masters in self._deepspeed:
+            self._check_addresses(masters)
 
     @property
     def may_exist(self) -> bool:
@@ -171,6 +173,24 @@ class MasterWeights:
                 piece.write_shard(copy, file.read_piece(piece, copy.device))
 
         return restore_pieces
+
+    def _check_addresses(self, masters: DeepSpeedMasters) -> None:
+        """Raise UnsupportedError unless each master weight equals its parameter after rounding."""
+
+        def is_mismatched(key: str) -> bool:
+            if (master := masters.find_master(self._parameters[key])) is None:
+                return False
+            values = self._get_shard(key).flatten()
+            rounded = master.detach().flatten().to(values)
+            return rounded.shape != values.shape or not torch.allclose(rounded, values, 0, 0, equal_nan=True)
+
+        if any(map(is_mismatched, self._parameters)):
+            masters.refresh_masters()  # The program may have loaded other weights since deepspeed.initialize.
+            if key := next(filter(is_mismatched, self._parameters), None):
+                raise UnsupportedError(
+                    f"cannot locate DeepSpeed's master weights of tensor {key!r}: those at its position differ from "
+                    "it, so this version or configuration of DeepSpeed has an unknown layout"
+                )
 
     def _get_shard(self, key: str) -> torch.Tensor:
         shard = locate_shard(self._parameters[key])[0]

@@ -8,18 +8,15 @@ import torch
 from jinhollow.errors import UnsupportedError
 from jinhollow.tensors import Box, locate_shard
 
+# The attributes with the parameters, the partitions of their flat buffer and this rank's master weights, by group.
+_PARTITION_ATTRIBUTES = [
+    ("bit16_groups", "parallel_partitioned_bit16_groups", "single_partition_of_fp32_groups"),  # ZeRO 1 and 2
+    ("bf16_groups", "bf16_partitioned_groups", "fp32_groups_flat_partition"),  # BF16_Optimizer
+]
+
 
 def is_deepspeed_optimizer(optimizer: object) -> bool:
     return hasattr(type(optimizer), "refresh_fp32_params")
-
-
-def locate_partition(parameter: Any) -> Box | None:
-    """Return the elements whose master weights this rank has, if it has the whole parameter, as in ZeRO 1 and 2."""
-    if not hasattr(parameter, "_hp_mapping"):
-        return None
-    address = parameter._hp_mapping and parameter._hp_mapping.lp_fragment_address
-    start, count = (address.start, address.numel) if address else (0, 0)
-    return Box((start,), (count,), (parameter.numel(),))
 
 
 class DeepSpeedMasters:
@@ -37,12 +34,35 @@ class DeepSpeedMasters:
             offset = 0
             for index, parameter in enumerate(group):
                 self._positions[parameter], offset = (group_index, index, offset), offset + parameter.numel()
+        self.partitions: dict[torch.Tensor, Box] = {}
+        """The elements whose master weights this rank has, if it has the whole parameter, as in ZeRO 1 and 2."""
+        self._addresses: dict[torch.Tensor, tuple[str, int, int]] = {}  # the attribute, the group and the offset in it
+        for attributes in _PARTITION_ATTRIBUTES:
+            if hasattr(optimizer, attributes[0]):
+                self._locate_partitions(*attributes)
+
+    def _locate_partitions(self, groups_name: str, partitions_name: str, masters_name: str) -> None:
+        # Each parameter is a view of its group's buffer. Its _hp_mapping ignores the order of round_robin_gradients.
+        for group_index, group in enumerate(getattr(self._optimizer, groups_name)):
+            rank = torch.distributed.get_rank(self._optimizer.real_dp_process_group[group_index])
+            partition = getattr(self._optimizer, partitions_name)[group_index][rank]
+            for parameter in group:
+                offset = parameter.storage_offset() - partition.storage_offset()
+                start, stop = (min(max(bound - offset, 0), parameter.numel()) for bound in (0, partition.numel()))
+                self.partitions[parameter] = Box((start,), (stop - start,), (parameter.numel(),))
+                if start < stop:
+                    self._addresses[parameter] = masters_name, group_index, offset + start
+
+    def refresh_masters(self) -> None:
+        """Let DeepSpeed overwrite the master weights with the parameters."""
+        self._optimizer.refresh_fp32_params()
 
     def find_master(self, parameter: Any) -> torch.Tensor | None:
         """Return the master weights of this rank's shard or partition of `parameter`."""
         optimizer, master = self._optimizer, None
-        if mapping := getattr(parameter, "_hp_mapping", None):
-            master = mapping.hp_fragment
+        if parameter in self._addresses:
+            name, group_index, offset = self._addresses[parameter]
+            master = getattr(optimizer, name)[group_index][offset : offset + self.partitions[parameter].size[0]]
         elif parameter in self._positions:
             group_index, index, offset = self._positions[parameter]
             if hasattr(parameter, "ds_tensor"):
