@@ -731,7 +731,7 @@ components:
         activity: {$ref: "#/components/schemas/Activity", description: At the start of the open round.}
         pauses:
           type: array
-          description: The paused rounds up to the open one, in ascending order.
+          description: The paused rounds from protocol version 6 up to the open one, in ascending order.
           items:
             type: object
             additionalProperties: false

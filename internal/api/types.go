@@ -161,7 +161,7 @@ type Network struct {
 	RecipeStatus
 	// Activity lists the labs that are joining or inactive, or were missing in the last round.
 	Activity certificate.Activity `json:"activity"`
-	// Pauses lists the paused rounds up to the open one.
+	// Pauses lists the paused rounds from protocol version 6 up to the open one.
 	Pauses []ledger.Pause `json:"pauses,omitempty"`
 	// Fragments lists the rows of each fragment, in the order of its parameter vector.
 	Fragments [][]TensorRows `json:"fragments"`

@@ -13,10 +13,15 @@ type Pause struct {
 	LastRound  uint64 `json:"last_round"`
 }
 
-// ListPauses returns the pauses up to lastRound, whose Config is config, in ascending order. A vote within a pause divides it.
+// firstPauseVersion is the first protocol version whose clients leave paused rounds out of their position in a data set.
+// If they left out earlier pauses too, that position would move back at the upgrade.
+const firstPauseVersion = 6
+
+// ListPauses returns the pauses since firstPauseVersion and up to lastRound, whose Config is config, in ascending order.
+// A vote within a pause divides it.
 func (h History) ListPauses(lastRound uint64, config *genesis.Config) (pauses []Pause) {
 	for {
-		if config.Settings.State == genesis.Paused {
+		if config.Settings.State == genesis.Paused && config.Settings.ProtocolVersion >= firstPauseVersion {
 			pauses = append(pauses, Pause{max(config.FirstRound, 1), lastRound})
 		}
 		if config.FirstRound <= 1 {
