@@ -1,6 +1,9 @@
+import ssl
 import subprocess
 import time
 from contextlib import ExitStack
+from functools import partial
+from http.server import HTTPServer, SimpleHTTPRequestHandler
 from pathlib import Path
 
 import pytest
@@ -48,3 +51,23 @@ def test_network_founded_with_commands_trains_over_tls(binary: Path, tmp_path: P
             jinhollow.Client(clients[0].url, "token", tmp_path / "1" / "api.crt").get_status()
         futures = [start_thread(lambda lab: Trainer(clients[lab], lab).run_rounds(2), lab) for lab in labs]
         assert all(future.result(TIMEOUT_SECONDS).list_accepted_rounds() == [1, 2] for future in futures)
+
+
+@pytest.mark.quick
+def test_client_keeps_authority_of_deleted_ca_file(tmp_path: Path) -> None:
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node "
+        "-addext subjectAltName=IP:127.0.0.1 -keyout api.key -out api.crt"
+    )
+    subprocess.run(command.split(), cwd=tmp_path, check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "api.crt", tmp_path / "api.key")
+    (tmp_path / "status").write_text("[1]")
+    with HTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+        server.socket, server.timeout = context.wrap_socket(server.socket, server_side=True), TIMEOUT_SECONDS
+        client = jinhollow.Client(f"https://127.0.0.1:{server.server_port}", "token", tmp_path / "api.crt")
+        (tmp_path / "api.crt").unlink()
+        start_thread(server.handle_request)
+        assert client.get_json("/status") == [1]
+    with pytest.raises(FileNotFoundError):
+        jinhollow.Client(client.url, "token", tmp_path / "api.crt")

@@ -1,13 +1,12 @@
 """The HTTP API of one node. docs/api.md is the reference."""
 
-import functools
 import json
 import os
 import ssl
 import urllib.error
 import urllib.request
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, fields
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
@@ -73,9 +72,7 @@ def _decode_json(body: bytes) -> Any:
         raise HTTPException(f"the response is cut or is not JSON: {body[:80]!r}") from error
 
 
-@functools.lru_cache(maxsize=8)
-def _build_opener(ca_file: Path | None, change_time: int) -> urllib.request.OpenerDirector:
-    """`change_time` is part of the cache's key, so that a renewal of `ca_file` takes effect."""
+def _build_opener(ca_file: Path | None) -> urllib.request.OpenerDirector:
     context = ssl.create_default_context(cafile=ca_file)
     # `ca_file` may be the node's own certificate, which an authority has issued.
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
@@ -103,10 +100,15 @@ class Client:
         if not self._token:
             raise ValueError("no API token: pass token or set JINHOLLOW_API_TOKEN to the content of api.token")
         self._ca_file = Path(path).absolute() if (path := ca_file or os.environ.get("JINHOLLOW_API_CA")) else None
-        self._get_opener()  # Reports an invalid ca_file at once.
+        self._ca_change_time = self._ca_file.stat().st_ctime_ns if self._ca_file else 0
+        self._opener = _build_opener(self._ca_file)
 
     def _get_opener(self) -> urllib.request.OpenerDirector:
-        return _build_opener(self._ca_file, self._ca_file.stat().st_ctime_ns if self._ca_file else 0)
+        """Read `ca_file` again after a renewal. While it is unreadable, its last certificates stay in force."""
+        with suppress(OSError):
+            if self._ca_file and (change_time := self._ca_file.stat().st_ctime_ns) != self._ca_change_time:
+                self._opener, self._ca_change_time = _build_opener(self._ca_file), change_time
+        return self._opener
 
     def get_status(self, round_number: int = 0, wait: float = 0) -> Status:
         """Return the status once round `round_number` is open, or after `wait` seconds."""
