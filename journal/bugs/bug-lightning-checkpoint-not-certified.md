@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The callback closed in `on_train_end`, after `ModelCheckpoint` had saved.
 
-**Fix.** It closes at the end of the last batch. No hook lies between `EarlyStopping` and `ModelCheckpoint`, so it also wraps `save_checkpoint`.
+**Fix.** It [loads the final weights](bug-lightning-edit-follows-close.md) after the last batch. No hook lies between `EarlyStopping` and `ModelCheckpoint`, so it also wraps `save_checkpoint`.
 
 **Test.** `test_last_checkpoint_of_lightning_is_certified`.

@@ -84,6 +84,32 @@ def test_last_checkpoint_of_lightning_is_certified(start_network: StartNetwork, 
     assert client.get_contributions(1)[0]["steps"] == 12
 
 
+class ClampingModule(RegressionModule):
+    """Edits its weights in the hooks that follow those of the callbacks."""
+
+    def clamp_weights(self, *_: Any) -> None:
+        with self.trainer.callbacks[0].lab.edit_weights():
+            self.model[0].weight.clamp_(-0.05, 0.05)
+
+    on_train_batch_end = on_train_epoch_end = clamp_weights
+
+
+@pytest.mark.parametrize("checkpoint_options", [None, {"every_n_train_steps": 4}, {"save_on_train_epoch_end": True}])
+def test_edit_after_last_batch_of_lightning_leaves_certified_weights(
+    start_network: StartNetwork, tmp_path: Path, checkpoint_options: dict[str, Any] | None
+) -> None:
+    nodes, module = start_network(INITIAL), ClampingModule()
+    client, others = nodes[0].create_client(), start_round(nodes[1:], 1)
+    callbacks = [jinhollow.lightning.LabCallback(client=client), ModelCheckpoint(tmp_path, **checkpoint_options or {})]
+    trainer = lightning.Trainer(accelerator="cpu", callbacks=callbacks, logger=False, max_epochs=3)
+    trainer.fit(module, torch.utils.data.DataLoader(range(4)), torch.utils.data.DataLoader(range(1)))
+    others.result()
+    expected = flatten_weights(client.get_weights(1))
+    assert torch.equal(flatten_weights(module.model), expected) and callbacks[0].lab.close()
+    assert torch.equal(flatten_weights(torch.load(callbacks[1].best_model_path)["state_dict"]), expected)
+    assert trainer.callback_metrics["val_loss"] == pytest.approx(evaluate_round(client, 1))
+
+
 class AdversarialModule(lightning.LightningModule):
     """Lists the generator's optimizer first, but steps it last, with a graph from before the other step."""
 

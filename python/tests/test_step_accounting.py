@@ -166,3 +166,15 @@ def test_steps_are_published_once_or_reported(
         assert not held_steps.difference(*node.published) or job.schedule.has_dropped_last_steps, seed
         closing_results.add(job.schedule.has_dropped_last_steps)
     assert closing_results == {False, True}
+
+
+def test_step_after_last_load_is_dropped_and_reported(caplog: pytest.LogCaptureFixture) -> None:
+    job = Job(Node([""] * 10, ["genesis"], [[]]), Options(None, True, None))
+    for _ in range(2):
+        job.run_step(1)
+        job.schedule.begin_close(job.now)
+        job.run_actions()
+    assert (job.node.published, job.steps, job.schedule.weights.dropped_step_count) == ([[1]], [set()], 1)
+    assert job.schedule.has_dropped_last_steps and caplog.messages == [
+        "dropping 1 steps that are not in the certified model"
+    ]

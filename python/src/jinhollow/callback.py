@@ -1,6 +1,7 @@
 """What the callbacks of the training frameworks share."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -8,7 +9,8 @@ from torch import nn
 from torch.optim import Optimizer
 
 from jinhollow.errors import RunEndedError
-from jinhollow.lab import Lab, _State
+from jinhollow.lab import Lab, _Activity, _State
+from jinhollow.leader import Leader
 from jinhollow.reporter import logger
 from jinhollow.scheduler import RoundScheduler
 
@@ -19,6 +21,7 @@ class CallbackLab(Lab):
     has_run_ended = False
     is_step_order_known = True
     """If false, end_batch synchronizes instead of the last optimizer's step, which may precede a backward pass."""
+    _needs_final_load = True
 
     @property
     def is_terminated(self) -> bool:
@@ -33,6 +36,22 @@ class CallbackLab(Lab):
                 with self._lock.hold():
                     self._exchange.check_weights()
                     self._synchronize_or_record_end()
+
+    @contextmanager
+    def edit_weights(self) -> Iterator[None]:
+        self._needs_final_load = True
+        with super().edit_weights():
+            yield
+
+    def load_final_weights(self) -> None:
+        """Like close(), but stay attached, so that the next call or close() undoes a later edit."""
+        if self._state == _State.OPEN and self._activity != _Activity.EVALUATION:
+            with self._lock.hold():
+                if self._control.find_maximum(self._needs_final_load):
+                    self._exchange.check_weights()
+                    self._call_leader(Leader.begin_close)
+                    self._synchronize()
+                    self._needs_final_load = False
 
     def record_batch(self, batch: object) -> None:
         """Record the tokens of an int64 tensor, or of a mapping with "input_ids" except those that it masks."""

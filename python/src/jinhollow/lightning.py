@@ -45,6 +45,7 @@ class LabCallback(BaseCallback, Callback):
     """
 
     _has_validated_certified_weights = False
+    _has_run_last_batch = False
     _trainer: Trainer | None = None
 
     def on_fit_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
@@ -70,7 +71,7 @@ class LabCallback(BaseCallback, Callback):
         _adapt_signal_handler(trainer)
         self._open_lab(pl_module, trainer.optimizers, schedulers, log_metrics)
         assert self.lab
-        self.lab.is_step_order_known = len(trainer.optimizers) == 1
+        self.lab.is_step_order_known, self._has_run_last_batch = len(trainer.optimizers) == 1, False
         if self._trainer is not trainer:  # No hook of a callback comes between EarlyStopping and ModelCheckpoint.
             self._trainer = trainer
             cast(Any, trainer).save_checkpoint = partial(self._save_checkpoint, trainer, trainer.save_checkpoint)
@@ -79,8 +80,8 @@ class LabCallback(BaseCallback, Callback):
         self, trainer: Trainer, save_checkpoint: Callable[..., None], *args: Any, **kwargs: Any
     ) -> None:
         batches: Any = trainer.fit_loop.epoch_loop.batch_progress.current
-        if self.lab and batches.processed == batches.ready and _stops_early(trainer):
-            self.lab.close()
+        if self.lab and (self._has_run_last_batch or (batches.processed == batches.ready and _stops_early(trainer))):
+            self.lab.load_final_weights()
         save_checkpoint(*args, **kwargs)
 
     def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
@@ -101,10 +102,11 @@ class LabCallback(BaseCallback, Callback):
         if self.lab.has_run_ended:
             # Lightning ignores should_stop below these minima.
             trainer.should_stop, trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = True, 0, None
-        if _is_last_batch(trainer):  # The last validation and checkpoint then have the certified weights.
-            self.lab.close()
+        self._has_run_last_batch = _is_last_batch(trainer)  # The module's own hook follows, and may edit or step.
 
     def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        if self.lab and self._has_run_last_batch:
+            self.lab.load_final_weights()
         self._has_validated_certified_weights = True
 
     def on_validation_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:

@@ -152,8 +152,12 @@ class Schedule:
         self.weights.end_load()
 
     def begin_close(self, now: float) -> None:
+        """A call after the end repeats the last load, which undoes any later edit."""
         if self._termination_time < math.inf:
             return
+        if self.phase == Phase.CLOSED:
+            is_certified = self.weights.contents == Contents.CERTIFIED
+            return self.weights.start_base_load() if is_certified else self.weights.start_final_load()
         self._dropped_counts = [fragment.dropped_step_count for fragment in self.weights.fragments]
         # A loop that ends at the step that loads a round has asked for no work in that round.
         self.phase, self._close_time = Phase.CLOSING if self._has_round_work else Phase.DRAINING, now
@@ -462,7 +466,7 @@ class Schedule:
         self.weights.start_final_load()
 
     def _check_final_weights(self) -> Action:
-        if self.view.round and self.weights.contents == Contents.INVALID:
+        if self.view.round and (self._has_new_step or self.weights.contents == Contents.INVALID):
             self.weights.start_final_load()
             return Action.LOAD
         if self.weights.contents == Contents.TRAINED:
