@@ -127,3 +127,11 @@ def test_distributed_checkpoint_keeps_initial_rate(tmp_path: Path, is_created_fi
     set_optimizer_state_dict(job.model, job.optimizer, state)
     (scheduler or RoundScheduler(job.optimizer, lambda _: 0.5)).set_progress(2)
     assert [one.optimizer.param_groups[0]["lr"] for one in (earlier, job)] == [0.003 / 4, 0.003 / 2]
+
+
+@pytest.mark.quick
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bug-state-dict-has-initial-rate.md")
+def test_state_dict_has_present_rate() -> None:
+    optimizer = Job().optimizer
+    RoundScheduler(optimizer, lambda _: 0.25).set_progress(1)
+    assert optimizer.state_dict()["param_groups"][0]["lr"] == 0.003 / 4
