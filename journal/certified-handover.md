@@ -41,6 +41,27 @@ on real processes: that node alone had assembled the certificate of round 2, in 
 
 Package `signer` went from 1,785 lines to 1,303, of which the key check, now one query instead of three, has 161. The DAG, the lattice and consensus grew by about 200.
 
+## Which second signatures are forced
+
+All [six cases](../docs/internals/verification.md#signing-twice) have one form. In execution 1 a process starts from a directory, and no other process has signed since that state. In execution 2 another one has, and its message is in transit
+or at nodes that are faulty or do not answer. The starting process reads the same disk and gets the same replies. If it signs, it signs twice in execution 2, and promise 2 bans an honest lab. If it does not, it loses a round in execution 1.
+
+That forces a choice between the two. It also assumes that a process signs without first recording its intent at a quorum.
+
+| Case | Is the second signature forced? |
+|---|---|
+| 1, a copy of a running full node | Yes, unless a quorum records each event before it is signed. After a power loss on all nodes each must vote again, or the round never ends, against promise 4 |
+| 2, forgotten registrations | Only for lost disks beyond the fault bound. The limit of ten kept registrations and the founders' sample of 12 are savings. A reply could say that it has dropped some |
+| 3, duplicated memory | Under that assumption. Both processes have the same state, so no local rule separates them |
+| 4, lost synced writes | Under that assumption, where the directory is that of case 1 or one that looks cleanly stopped. It breaks the assumption about fsync |
+| 5, too many faults, or the override | Yes: see [the bound](model-handover.md#the-bound-that-remains) |
+| 6, a copy in the same directory | No. It is the price of the rule that a crash of the process costs no round if all full nodes answer |
+
+**For headers the assumption is a choice** (derived, not built). Before it signs, a process could ask the full nodes to reserve its round for one payload hash. The request is no signed header, and so no evidence.
+Each node grants one hash per lab and round, and two quorums share an honest node, so even two processes with one memory sign at most one header. The worst outcome is a lost round instead of a ban.
+[We rejected that](sessions.md#options) for its cost: 600 x 401 calls and an fsync before each header, and no update from a lab that reaches no quorum. A drawn committee per lab would cut the calls, with a probability of failure.
+It would not protect a full node's events.
+
 ## What we got wrong
 
 - **The first test of interleavings found a second header at once.** It had a faulty node among four, beside a full node with two processes. A full node counts itself towards its quorum, so its two

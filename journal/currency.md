@@ -16,6 +16,20 @@ A 0.2.0 node answered from its disk before it had asked anybody. In 91 of 129 re
 
 The figures are derived; only the last design was built.
 
+## How long a cut-off node calls itself current
+
+Some delay is forced. A node that is cut off, while the others certify a round, receives the same messages as one whose peers' next messages are merely in transit. If it answers without asking, it is wrong in the first execution or
+never current in the second. Only a confirmed status is exact, because it waits for a quorum. That bounds the delay from below by a round trip and the interval between two questions, and by no more.
+
+**The stated bounds are choices** (the alternatives are derived, not built):
+
+| Bound | Comes from | Could be |
+|---|---|---|
+| 33 s without a neighbour | The transport's read timeout of 30 s, and 3 s without a link | A few seconds, without a further message. The node already samples a neighbour every second, and records the time of the last reply |
+| 185 s in a minority, at a period of 2 minutes | The certificate timeout, which allows for the whole grace period and the vote | A few seconds after the node's deadline: a minority cannot close the round, so no closing arrives. A shorter bound needs periodic questions to a quorum |
+
+Both would be false alarms on a slow network, and a trainer waits while its node is not current. So a shorter timeout should change what the node reports to readers, and not whether its lab may publish.
+
 ## Keeping old clients working
 
 The 0.2.0 shell loop reads `finalized_round` once and counts up from it, so it ends with 410 after a stale answer. An error or a null

@@ -39,7 +39,7 @@ A predecessor that still runs may tell a restarting peer that its key has not si
 
 ## The bound that remains
 
-**More than f full nodes that lose their disks in one round, before its decision, need an override.** No rule can avoid that. Take n = 3f+1, a set L of f+1 nodes with empty disks, and two sets of f others, B and C.
+**More than f full nodes that lose their disks in one round, before its decision, need an override.** No safe rule can avoid that at n = 3f+1. Take a set L of f+1 nodes with empty disks, and two sets of f others, B and C.
 
 | Execution | What happened |
 |---|---|
@@ -48,6 +48,11 @@ A predecessor that still runs may tell a restarting peer that its key has not si
 
 L and C receive the same messages in both, so they would certify T in the second, where no node is Byzantine. Waiting for B does not help: its nodes may be Byzantine, keep that certificate and deny it.
 The same argument holds for the model, with the skip as the other value, if more than f nodes lose their disks after the deadline: decision r names none of their successors.
+Both executions exceed the fault bound. A rule that continues in the first reverses a decision in the second, against promise 1, and the override leaves that choice to the operators.
+
+**Not covered: n = 3f+2 and 3f+3.** A certificate that no honest node with a disk has signed needs `|L| + f` to be a quorum. For f+1 losses, and f+2 at n = 3f+3, it is not: 2 of 5, 2 or 3 of 6, and 15 or 16 of 45.
+If every node with a disk reports what it has signed, each certified value shows there, so execution 2 can be told apart. The nodes stall nevertheless. A recovery would be a view change that waits for all of them, and was not designed.
+At five full nodes and the churn below, it would concern nine of ten stalls (binomial).
 
 A reported stall of 10 full nodes, each replaced with a probability of 10% per round, is such a case: four lose their disks in round 25, and f is 3. In the first 24 rounds up to three do, without an operator.
 

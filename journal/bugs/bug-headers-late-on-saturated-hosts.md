@@ -66,6 +66,10 @@ Compare a run in which that lab has a fast host, and publishes 0.5 s after the d
 No rule can therefore count the first one, unless a single node may postpone the deadline, which any faulty one would then do in every round.
 `TestSaturatedHostLosesOnlyAnUpdateThatItSignsAfterTheDeadline` replaces the expected failure. So only the advice can protect such a lab.
 
+The same holds for a header that is signed in time, but that the deadline events of at most f nodes see. In the other run those nodes are faulty, and the lab publishes late and passes the header through them.
+The argument thus fixes the verdict for a given arrival time, and says nothing about the delay before the arrival. The two [real losses](#on-separate-machines) above were signed 1.15 and 0.12 s before the median deadline,
+and that of the 150 nodes has no trace. None is shown to be unavoidable: a shorter encoding or a faster first hop might have saved them.
+
 **The advice did not.** It left a constant 2 s to store an update, which takes three fsyncs in sequence. A full node whose fsyncs alone took 1 s, the supported floor, lost its advised update in round 1.
 It doubled its lead for eight rounds, and lost the update of round 10. The bundled trainers subtract the duration of their last request, but only from their second round on.
 

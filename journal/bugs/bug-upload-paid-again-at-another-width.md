@@ -24,4 +24,8 @@ It would also refuse honest updates whose signs recur. A fingerprint of the file
 **Fix.** From protocol version 5 on, no amendment changes `update_bits`, so an upload has one fingerprint. A run that needs another width founds a new network from a checkpoint.
 In a network that changed its width under an earlier version, an upload from before that vote can be paid once more.
 
+**Why that stays.** Of such an upload, the tables keep only hashes of its encoding at the old width, and the migration to version 5 deletes the log of signs. The new pieces do not determine the old levels, because both encodings round.
+Take two files with equal pieces at the new width and different ones at the old, of which one was accepted. The nodes receive the same bytes for both, and can only guess old levels until a hash matches. So they pay the replay, or refuse a new update.
+Deleting the log was a choice, but it began only with version 4, and a lost disk voided it.
+
 **Test.** `TestUpdateBitsAreFixedFromVersion5`.
