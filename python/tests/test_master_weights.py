@@ -10,6 +10,7 @@ from masters import MasterStateSgd, MasterWrapperSgd
 from ranks import start_ranks
 from regression import INITIAL, Job
 from support import StartNetwork, flatten_weights
+from test_end_states import start_round
 from test_exact_updates import RecordingClient
 from test_invariant import ScheduleFreeAdam
 from torch import distributed
@@ -48,6 +49,21 @@ def test_update_lacks_rounding_error_of_new_master_weights(start_network: StartN
         for one in (job, alone):
             one.run_steps(5)
     torch.testing.assert_close(flatten_weights(recorder.updates[1]), start - flatten_masters(alone), rtol=0, atol=1e-7)
+
+
+@pytest.mark.parametrize("later_step_count", [0, 5])
+def test_update_lacks_rounding_error_after_state_is_cleared(start_network: StartNetwork, later_step_count: int) -> None:
+    nodes, job = start_network(INITIAL), create_bfloat16_job(MasterStateSgd)
+    recorder, others = RecordingClient(nodes[0].api_url, nodes[0].api_token), start_round(nodes[1:], 1)
+    with job.open_lab(recorder, steps_per_round=7, close_timeout=0):
+        job.run_steps(7)  # The load of model 1 finds master weights.
+        others.result()
+        start = flatten_weights(job.model)
+        job.run_steps(1)
+        job.optimizer.state.clear()
+        job.run_steps(later_step_count)
+        expected = start - (flatten_masters(job) if later_step_count else flatten_weights(job.model))
+    torch.testing.assert_close(flatten_weights(recorder.updates[2]), expected, rtol=0, atol=1e-7)
 
 
 @pytest.mark.parametrize("is_declared", [False, True])

@@ -145,6 +145,7 @@ class WeightExchange:
                 )
         # The pieces with spec.has_master that lack master weights so far. Their training starts from the rounded base.
         self._rounded_pieces: set[Piece] = set()
+        self._state_entry_count = optimizers.count_state_entries()  # as of the last step
         tensors = declared.get_tensors(declared.shared | declared.frozen)
         replicas.exchange_layouts({key: tensors[key] for key in declared.declaration.specs}, masters.partitions)
         self.fragments = [
@@ -185,12 +186,15 @@ class WeightExchange:
 
     def begin_step(self) -> None:
         self._record_start()
+        if self._masters.may_exist and self._optimizers.count_state_entries() < self._state_entry_count:
+            self._record_lost_masters()  # The program has cleared the state.
 
     def end_step(self, step_count: int | None) -> None:
         """Optimizers.register_hooks describes `step_count`."""
         if step_count != 0:
             self._step_time, self._stall_time = time.monotonic(), math.inf
         self._monitor.record_end()
+        self._state_entry_count = self._optimizers.count_state_entries() if self._masters.may_exist else 0
         try:
             if step_count:
                 self._replica_check.check_step()
@@ -356,10 +360,16 @@ class WeightExchange:
     def _lacks_master(self, piece: Piece) -> bool:
         return piece.spec.has_master and self._masters.find_master(piece) is None
 
+    def _record_lost_masters(self) -> None:
+        """The next step creates them from the rounded parameters."""
+        pieces = (piece for index in range(len(self.fragments)) for piece in self._list_own_pieces(index))
+        self._rounded_pieces.update(filter(self._lacks_master, pieces))
+
     def _read_piece(self, piece: Piece, shard: torch.Tensor, base: Copy) -> torch.Tensor:
         """Return `base` plus the training since its load. The result may be a view of `shard`."""
         values = self._masters.read_piece(piece, shard)
-        return values + _compute_rounding_error(piece, base, shard.device) if piece in self._rounded_pieces else values
+        is_rounded = piece in self._rounded_pieces or self._lacks_master(piece)
+        return values + _compute_rounding_error(piece, base, shard.device) if is_rounded else values
 
     def _get_last_bases(self) -> list[HostFile]:
         return self._skipped_loads[-1].bases if self._skipped_loads else self._bases
@@ -519,8 +529,7 @@ class WeightExchange:
             cause = "the update was refused or clipped to almost nothing" if was_refused else "a value was not finite"
             message = "round %d: reset the optimizer's state of %d parameters, because %s"
             logger.warning(message, round_number, reset_count, cause)
-            pieces = (piece for index in range(len(self.fragments)) for piece in self._list_own_pieces(index))
-            self._rounded_pieces.update(filter(self._lacks_master, pieces))
+            self._record_lost_masters()
         if has_diverged or reset_count:  # The state may have held them, and local parameters may have been restored.
             self._masters.accept_edits()
 

@@ -102,14 +102,21 @@ class Optimizers:
         methods = [(member, name) for member in filter(_has_hooks, self.members) for name in ("train", "eval")]
         return [_wrap_method(*method, before, after) for method in methods if hasattr(*method)]
 
+    def count_state_entries(self) -> int:
+        """Return the number of values that the optimizers keep for all parameters."""
+        states = (state for member in self._list_state_owners() for state in member.state.values())
+        return sum(len(state) for state in states if isinstance(state, dict))
+
+    def _list_state_owners(self) -> list[Optimizer]:
+        return [member for member in self.members if isinstance(vars(member).get("state"), dict)]
+
     def reset_nonfinite_state(self) -> int:
         """Reset the state of each parameter for which a plain tensor holds NaN or infinity, and return their number."""
         return self.reset_state(lambda tensors: all(map(is_finite, tensors)))
 
     def reset_state(self, is_kept: Callable[[list[torch.Tensor]], bool] = lambda _: False) -> int:
         """Reset the state of each parameter unless `is_kept` accepts its tensors, and return their number."""
-        owners = [member for member in self.members if isinstance(vars(member).get("state"), dict)]
-        return reset_optimizer_state(owners, is_kept, is_in_graph=self.is_in_graph)
+        return reset_optimizer_state(self._list_state_owners(), is_kept, is_in_graph=self.is_in_graph)
 
     def count_step(self, members: Iterable[Any], *, is_skipped: bool) -> int | None:
         """Record a step of `members`, and return the argument of `after_step`."""
