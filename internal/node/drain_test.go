@@ -240,19 +240,25 @@ func TestDrainOutlastsShortOutages(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 4, Period: 2 * time.Minute, Timeout: 10 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)
+		// One full node is too few to store an update, so Drain lasts through both of its outages.
+		for _, lab := range w.Labs[1:4] {
+			lab.Stop()
+		}
 		stopping := w.Labs[4]
 		stopping.MustPublish(2)
 		result := make(chan error, 1)
 		go func() { result <- stopping.Drain(w.Context) }()
-		for range 2 {
+		for index := range 2 {
 			time.Sleep(20 * time.Second)
-			for _, lab := range w.Labs[:4] {
-				lab.Stop()
-			}
+			w.Labs[0].Stop()
 			time.Sleep(6 * time.Second)
-			for _, lab := range w.Labs[:4] {
-				lab.Start()
+			if len(result) > 0 {
+				t.Fatalf("Drain returned %v before the end of outage %d", <-result, index)
 			}
+			w.Labs[0].Start()
+		}
+		for _, lab := range w.Labs[1:4] {
+			lab.Start()
 		}
 		w.Require(<-result)
 		stopping.Stop()
