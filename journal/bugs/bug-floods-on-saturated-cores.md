@@ -83,7 +83,7 @@ These are the sync times of the final code with 150 real nodes on 8 cores of a q
 **Open.** No flood lost an update, but only `repeat_messages` comes near the targets of 30 s, and of a fifth above no flood in later rounds. One round under `fork_bomb` broke promise 4, which no test reproduces reliably.
 The other three were not profiled on this machine. Most of their attackers' updates are still accepted in round 2, so they are not cut off. With about 50 nodes per core, one honest lab still did not publish in time.
 
-`TestFloodOnSaturatedCoresBreaksNoPromise` now passes. The further tests are `TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines`, `TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind` and `TestOffendersAreSuspendedInLaterRounds`.
+`TestFloodOnSaturatedCoresBreaksNoPromise` now passes. The further tests are `TestCallerIsSuspendedOnlyBeyondTheLimitOfThreeMachines`, `TestNeighborWithALongChainIsReportedUnlessTheNodeIsBehind` and `TestOffendersAreSuspendedInLaterRounds`.
 
 ## The flood is not the cost
 

@@ -22,10 +22,10 @@ var QueryLimit = Limit{Rate: 4, Burst: 8}
 
 // maxHeldCallCount bounds the calls of a correct peer that reach the event loop at once after a pause of the node or of the path.
 // They include those that the caller has cancelled. Its socket holds at most 30 s of calls, and its queue of tasks 256.
-const maxHeldCallCount = 512
+const maxHeldCallCount = 640
 
-// callLimit covers the QueryLimit of catch-up and of the signer, and the held calls.
-var callLimit = Limit{Rate: 2 * QueryLimit.Rate, Burst: 2*QueryLimit.Burst + maxHeldCallCount}
+// callLimit covers the QueryLimit of catch-up, of the signer and of the key shares, and the held calls.
+var callLimit = Limit{Rate: 3 * QueryLimit.Rate, Burst: 3*QueryLimit.Burst + maxHeldCallCount}
 
 // Offenders remembers the full nodes whose gossip was invalid or whose gossip or calls were a flood, and suspends them at once, and then for as long
 // as a ban would last. This is local policy. See journal/flooders.md.

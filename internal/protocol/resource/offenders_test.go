@@ -88,10 +88,10 @@ func TestReleasedPeerIsSuspendedOnlyIfItOffendsAgain(t *testing.T) {
 	requireSuspended(7)
 }
 
-func TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines(t *testing.T) {
+func TestCallerIsSuspendedOnlyBeyondTheLimitOfThreeMachines(t *testing.T) {
 	o := newTestOffenders()
-	for now := time.Duration(0); now < 140*time.Second; now += time.Second / time.Duration(QueryLimit.Rate) {
-		for peer, callCount := range []int{2, 3} {
+	for now := time.Duration(0); now < 175*time.Second; now += time.Second / time.Duration(QueryLimit.Rate) {
+		for peer, callCount := range []int{3, 4} {
 			for range callCount {
 				o.AddCall(now, genesis.Participant(peer))
 			}
@@ -105,7 +105,7 @@ func TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines(t *testing.T) {
 func TestCallsThatAPauseHasHeldAreNoOffence(t *testing.T) {
 	const queuedTaskCount, servedCallCount, stallSeconds = 256, 32, 30
 	o := newTestOffenders()
-	for range queuedTaskCount + servedCallCount + int(2*QueryLimit.Rate)*stallSeconds {
+	for range queuedTaskCount + servedCallCount + int(3*QueryLimit.Rate)*stallSeconds {
 		o.AddCall(time.Minute, 0)
 	}
 	if actual := o.ListSuspended(1, true); len(actual) > 0 {

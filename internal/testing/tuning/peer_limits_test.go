@@ -38,7 +38,7 @@ func encodeLargestSignerReply() []byte {
 
 // Beyond each of these limits a receiver throttles, disconnects or suspends the sender. The limits that depend on a round's state
 // have tests of their own: TestCorrectSenderIsNotChargedAfterRandomStalls, TestCarrierOfManyItemsIsNotReported and
-// TestCallerIsSuspendedOnlyBeyondTheLimitOfTwoMachines.
+// TestCallerIsSuspendedOnlyBeyondTheLimitOfThreeMachines.
 func TestEveryLimitOfAReceiverCoversACorrectSender(t *testing.T) {
 	largest := &genesis.Config{FullNodes: make([]genesis.Participant, genesis.MaxMembers)}
 	largest.Members = make([]genesis.Member, genesis.MaxMembers)
