@@ -70,6 +70,7 @@ Accepted updates in the simulator, one seed, with advised publishes and a period
 | 30; 7 Mbit/s | Not run | 30 five times, 28, 24, then 30 in each of 7 | 1 from round 8 |
 | 60; 20 Mbit/s | 29, 24, 43, 48, 45, 48, 47, 44 | 32, 30, then 60 in each of 6 | 2 |
 
+At 1.2 Mbit/s the exponent is 3 from round 3 on (`TestPeriodGrowsOnLinksFarBelowTheNeed`).
 A round that runs out of time extrapolates its transfer, so the period overshoots by one step for four rounds.
 
 **What remains.** The two rounds before the change lose updates, and links that almost suffice can run for many rounds before the first loss. The measured transfer omits the download of the previous aggregate:

@@ -65,6 +65,13 @@ publish = [{advised = true}, {nodes = "16-29", rounds = "5-", skip = true}]`)
 	}
 }
 
+// The aggregate of round 1 takes several periods on these links.
+func TestPeriodGrowsOnLinksFarBelowTheNeed(t *testing.T) {
+	if periods := simulatePeriods(t, 3, 1.2, "full_nodes = 4\npublish = [{advised = true}]"); periods[2] != 16*time.Minute {
+		t.Errorf("the periods are %v, expected 16m in round 3", periods)
+	}
+}
+
 // All that a node lacks fits into its request windows, so it sees no backlog.
 func TestOverloadOfASmallNetworkLengthensThePeriod(t *testing.T) {
 	for _, seed := range []int{1, 2, 3} {
