@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 import pytest
 
@@ -369,6 +370,16 @@ def test_termination(name: str) -> None:
     while loop.termination_time < math.inf:
         loop.run_steps(1)
     assert (loop.node.submissions, loop.now) == (submissions, end_time)
+
+
+@pytest.mark.parametrize(
+    ("node", "expected_rounds"), [({"moves": False}, [1, 2]), ({"fragment_count": 2}, [1, 2]), ({}, [1])]
+)
+def test_termination_after_load_publishes_earlier_work(node: dict[str, Any], expected_rounds: list[int]) -> None:
+    loop = Loop(Node(**node), overlap=False).run_rounds(1)
+    loop.termination_time = loop.now
+    loop.run_actions()
+    assert list(loop.node.submissions) == expected_rounds
 
 
 def test_model_that_has_skipped_a_load_is_dropped_if_termination_restarts() -> None:

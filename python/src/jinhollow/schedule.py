@@ -242,6 +242,12 @@ class Schedule:
         is_open = self.update in (Update.PENDING, Update.DEFERRED)
         return is_open and self.weights.has_unpublished_steps and not self.round.is_paused
 
+    def _has_earlier_work(self) -> bool:
+        """Report whether the round can take steps that its base lacks, even if no step has followed the last snapshot."""
+        is_open = self.update == Update.PENDING and not self.round.is_paused
+        step_count = self.weights.fragments[self.round.fragment_index].local_step_count
+        return is_open and self.weights.contents == Contents.TRAINED and step_count > 0
+
     def _has_all_steps(self) -> bool:
         return self.weights.step_count >= (self._options.steps_per_round or math.inf)
 
@@ -395,9 +401,9 @@ class Schedule:
             self.phase = Phase.CLOSED
             self._start_last_load(view)
             return Action.LOAD
-        if self.phase == Phase.CLOSING and self._can_publish():
-            return Action.PUBLISH
         is_terminating = self._termination_time < math.inf
+        if self.phase == Phase.CLOSING and (self._can_publish() or (is_terminating and self._has_earlier_work())):
+            return Action.PUBLISH
         must_wait = now < (self._get_termination_deadline() if is_terminating else self._get_close_deadline())
         if self.update == Update.SKIPPED and self.weights.has_unpublished_steps and (is_terminating or not must_wait):
             return Action.PUBLISH  # The deadline may be later than the advice.
