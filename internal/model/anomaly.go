@@ -116,17 +116,27 @@ func (c *comparison) getChanceResponse(lab *change) float64 {
 // measureNoise finds an update that changes by noise alone, where those of the other labs have a signal. A steady lab may have too
 // little signal to measure, but it drifts at least as far as most. Noisy replays of one update are all equally far apart.
 func (c *comparison) measureNoise(lab *change) float64 {
-	// A lab that touches far fewer values than its peers shares too few with them to show its signal.
-	if float64(lab.current.touchedCount) < c.bitCount/2 {
+	// A lab under minTouchedShare may share too few values with its peers to show its signal.
+	const minTouchedShare = 0.125
+	touchedShare := min(float64(lab.current.touchedCount)/c.bitCount, 1)
+	if touchedShare < minTouchedShare {
 		return -1
 	}
 	ratio := c.getChangeRatio(lab)
-	minSignal := min(c.typical.signal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(c.typical.signal-2, 0, 1)
+	getMinSignal := func(typicalSignal float64) float64 {
+		// The signal beyond that of noise, which is 1, is proportional to touchedShare. The response shows what maxSignal has cut off.
+		excess := max(typicalSignal-1, c.typical.response*c.typical.response*c.bitCount)
+		expected := min(typicalSignal, 1+touchedShare*excess)
+		return min(expected/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(expected-2, 0, 1)
+	}
+	minSignal := getMinSignal(c.typical.signal)
 	// A weak response shows sooner in the median over the peers than in their squares.
 	minResponse := max(0.7*c.getNoise(), c.typical.response/8)
 	anomaly := min(minSignal-lab.signal, 2*(minResponse-lab.response)/c.getNoise(), 5*(ratio-maxSteadyRatio))
 	if lab.drift > 0 {
-		anomaly = max(anomaly, min(minSignal-min(lab.signal, lab.stepSignal), 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05))))
+		// A model that moves slowly gives all labs a far lower stepSignal than signal.
+		deficit := max(minSignal-lab.signal, getMinSignal(c.typical.stepSignal)-lab.stepSignal)
+		anomaly = max(anomaly, min(deficit, 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05))))
 	}
 	anomaly = clamp(anomaly, -1, 1)
 	return min(anomaly, anomaly*c.getPeerShare())
@@ -158,13 +168,14 @@ func (c *comparison) measureSizes(labs []*change) map[*change]float64 {
 	return anomalies
 }
 
-// measureCopy finds an update that is far nearer to that of a lab with a lower index than to its own previous one.
+// measureCopy finds an update that is far nearer to that of a lab with a lower index than to any of its own earlier ones.
+// With a fixed batch order, another lab can publish one of those in the round in which the lab nearly repeats it.
 func (c *comparison) measureCopy(index int) float64 {
 	lab, anomaly := c.changes[index], -1.0
 	if lab.current.touchedCount < minSignatureBits {
 		return anomaly
 	}
-	limit := min(lab.distance, c.typical.peerDistance) / 2.5
+	limit := min(lab.nearestDistance, c.typical.peerDistance) / 2.5
 	for _, other := range c.changes[:index] {
 		if distance := lab.current.computeDistance(other.current, limit); distance < limit {
 			anomaly = max(anomaly, min(4*(1-distance/limit), 1))

@@ -32,8 +32,8 @@ type change struct {
 	// innovation is current less their least squares fit. They do not predict it, so an attacker cannot oppose it.
 	// step is current less the previous one.
 	difference, innovation, step combination
-	// distance is the share of the signs that differ from the previous update's.
-	distance float64
+	// distance is the share of the signs that differ from the previous update's, and nearestDistance the lowest for any of its updates in history.
+	distance, nearestDistance float64
 	// persistence is the lowest cosine of current to the earlier ones.
 	persistence float64
 	// drift is the distance to the update of driftCycles ago or of the first round, as a multiple of distance. It is 0 without that update.
@@ -78,7 +78,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 	c.history = slices.DeleteFunc(slices.Clone(rounds[1:]), func(round Signatures) bool { return round.signatureShape != current.signatureShape })
 	for _, participant := range current.listPresent() {
 		signs := current.labs[participant]
-		lab := &change{participant: participant, weight: current.roster[participant], current: signs, recent: []*signature{signs}}
+		lab := &change{participant: participant, weight: current.roster[participant], current: signs, recent: []*signature{signs}, nearestDistance: 1}
 		// A lab that has missed a round is compared with its last updates.
 		for _, round := range c.history {
 			if earlier := round.getSignature(participant); earlier != nil && len(lab.recent) <= baselineCycles {
@@ -91,6 +91,11 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		}
 		baseline, cosines := lab.recent[1:], computeCosines(lab, lab)
 		lab.distance = signs.computeDistance(baseline[0], 1)
+		for _, round := range c.history {
+			if earlier := round.getSignature(participant); earlier != nil {
+				lab.nearestDistance = min(lab.nearestDistance, signs.computeDistance(earlier, lab.nearestDistance))
+			}
+		}
 		lab.persistence = slices.Min(cosines[0][1:len(lab.recent)])
 		coefficients, _ := fitSignature(signs, baseline)
 		lab.innovation = newResidual(coefficients, cosines)
@@ -112,7 +117,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 			}
 		}
 	}
-	// Attackers lower the last four in the honest labs too, so their upper terciles are typical.
+	// Attackers lower the last five in the honest labs too, so their upper terciles are typical.
 	c.typical = change{
 		distance:       c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
 		persistence:    c.findQuantile(1, 2, func(lab *change) float64 { return lab.persistence }),
@@ -123,6 +128,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		agreement:      c.findQuantile(2, 3, func(lab *change) float64 { return lab.agreement }),
 		response:       c.findQuantile(2, 3, func(lab *change) float64 { return lab.response }),
 		signal:         c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
+		stepSignal:     c.findQuantile(2, 3, func(lab *change) float64 { return lab.stepSignal }),
 	}
 	return c
 }

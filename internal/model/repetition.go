@@ -124,6 +124,11 @@ func (c *comparison) measureNearReplay(lab *change) float64 {
 	// A slow lab whose language the model ignores changes as little, but drifts steadily. A replay stays near its source, or has just begun.
 	// The drift exceeds driftCycles while the lab slows down.
 	isDrifting := lab.distance > maxEpochDistance && lab.drift >= minDrift && lab.drift <= maxSteadyDrift
+	// A replay can fake a drift with a few signs per cycle. But steps to which most labs clearly respond change more of them.
+	var minResponseDistance float64
+	if isUnresponsive && c.typical.response > 2*c.getNoise() {
+		minResponseDistance = maxEpochDistance
+	}
 	anomaly := -1.0
 	for age, round := range c.history {
 		for participant, earlier := range round.labs {
@@ -137,13 +142,16 @@ func (c *comparison) measureNearReplay(lab *change) float64 {
 			if participant == lab.participant {
 				// Any other near update is then an earlier one of its run, or another lab's copy of one.
 				drift := c.measureDrift(lab, age)
-				if isDrifting || drift.isSteady() {
+				if isDrifting || drift.isSteady() && distance >= minResponseDistance {
 					return -1
 				}
 				// One step shows no drift yet.
 				if drift.stepCount == 1 && !isUnresponsive {
 					continue
 				}
+			} else if distance >= lab.nearestDistance {
+				// This may be a replay of the lab's own update of the previous epoch, by which it is judged anyway.
+				continue
 			}
 			if age == 0 || isUnresponsive || distance < maxEpochDistance {
 				anomaly = max(anomaly, min((limit-distance)/fullEvidence, 1))

@@ -373,3 +373,22 @@ func TestFaultyLabsWithValuesNearZeroDoNotSetTheTypicalMagnitude(t *testing.T) {
 		t.Errorf("the typical magnitude is %v, expected 0.5", magnitude)
 	}
 }
+
+// Only lab 0 measures a negative response of the last lab.
+func TestResponseThatOneHeavyLabMeasuresCostsNoCredit(t *testing.T) {
+	const labCount = 6
+	n, typical := newScoredNetwork(labCount, 640, 1), ratios{1, 1, 1, -0.4}
+	n.rules.Roster[0] = 10
+	vectors := slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 640, 1e-3)}, labCount)
+	for range 6 {
+		n.runRound(vectors, func(lab int) []byte {
+			if lab == 0 {
+				return buildScores(labCount, 1, typical, ratios{1, 1, -1.3, -0.4})
+			}
+			return buildScores(labCount, 1, typical, typical)
+		})
+	}
+	if standing := n.standings.Get(labCount - 1); standing.Harm > 0 {
+		t.Errorf("the last lab has the standing %+v, expected no harm", standing)
+	}
+}

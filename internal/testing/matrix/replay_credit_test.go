@@ -1,0 +1,160 @@
+package matrix
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+)
+
+const replayLabCount, replayParameterCount = 10, 12_288
+
+func startReplayRun(t *testing.T) *run {
+	return startHonestRun(t, networkOptions{
+		Weights: make([]float32, replayParameterCount), LabCount: replayLabCount, Scoring: ScoringAnomalies, Settings: map[string]any{"stripes": 4},
+	})
+}
+
+// generatePart returns the same vector for the same stream and index.
+func generatePart(stream, index int, deviation float64) []float32 {
+	return generateVector(rand.New(rand.NewPCG(uint64(stream), uint64(index))), replayParameterCount, deviation)
+}
+
+func addVectors(vectors ...[]float32) []float32 {
+	sum := make([]float32, replayParameterCount)
+	for _, vector := range vectors {
+		for index, value := range vector {
+			sum[index] += value
+		}
+	}
+	return sum
+}
+
+func scaleVector(vector []float32, factor float32) []float32 {
+	scaled := make([]float32, len(vector))
+	for index, value := range vector {
+		scaled[index] = factor * value
+	}
+	return scaled
+}
+
+// generateResponsiveUpdate returns an honest update, which has a part that all labs of the round share.
+func generateResponsiveUpdate(lab, round int) []float32 {
+	return addVectors(generatePart(lab, round, 0.01), generatePart(replayLabCount, round, 0.006))
+}
+
+// checkLastLabIsUnpaid requires that only the last lab, which publishes getForgery(round), is unpaid from round 7 on.
+func checkLastLabIsUnpaid(t *testing.T, getForgery func(round int) []float32) {
+	const firstRound, lastRound = 7, 14
+	paidCounts := countPaidRounds(t, startReplayRun(t), firstRound, lastRound, func(lab, round int) []float32 {
+		if lab == replayLabCount-1 {
+			return getForgery(round)
+		}
+		return generateResponsiveUpdate(lab, round)
+	})
+	if expected := append(slices.Repeat([]int{lastRound - firstRound + 1}, replayLabCount-1), 0); !slices.Equal(paidCounts, expected) {
+		t.Errorf("the labs are paid in %v rounds, expected %v", paidCounts, expected)
+	}
+}
+
+func TestReplayThatFlipsMoreSignsInEachRoundIsNotPaid(t *testing.T) {
+	checkLastLabIsUnpaid(t, func(round int) []float32 {
+		update := generateResponsiveUpdate(replayLabCount-1, 1)
+		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(len(update))[:8*round] {
+			update[index] *= -1
+		}
+		return update
+	})
+}
+
+func TestSparseForgeriesAreNotPaid(t *testing.T) {
+	const blockCount = replayParameterCount / codec.BlockSize
+	checkForgery := func(t *testing.T, touchedPercent int, source []float32) {
+		checkLastLabIsUnpaid(t, func(round int) []float32 {
+			update := addVectors(source, generatePart(replayLabCount-1, round, 0.005))
+			for _, block := range rand.New(rand.NewPCG(1, 2)).Perm(blockCount)[blockCount*touchedPercent/100:] {
+				clear(update[block*codec.BlockSize:][:codec.BlockSize])
+			}
+			return update
+		})
+	}
+	t.Run("noise in 45% of the blocks", func(t *testing.T) { checkForgery(t, 45, nil) })
+	t.Run("noise in 20% of the blocks", func(t *testing.T) { checkForgery(t, 20, nil) })
+	t.Run("noise in 10% of the blocks", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) { checkForgery(t, 10, nil) })
+	})
+}
+
+// The victim repeats its batches after epochLength rounds. The attacker publishes the victim's update of age rounds before, rescaled.
+func TestLabWhoseEarlierEpochIsReplayedIsPaid(t *testing.T) {
+	checkVictimCredit := func(t *testing.T, epochLength, age int) {
+		const attacker, victim, roundCount = 0, 1, 30
+		var victimUpdates [][]float32
+		response := generatePart(replayLabCount, 0, 0.005)
+		paidCounts := countPaidRounds(t, startReplayRun(t), 1, roundCount, func(lab, round int) []float32 {
+			if lab == attacker {
+				if response = addVectors(response, generatePart(replayLabCount, round, 0.0003)); round > age {
+					return scaleVector(victimUpdates[round-age-1], 1.1)
+				}
+			}
+			if lab != victim {
+				return addVectors(response, generatePart(lab, round, 0.01))
+			}
+			victimUpdates = append(victimUpdates, addVectors(response, generatePart(lab, round%epochLength, 0.01)))
+			return victimUpdates[round-1]
+		})
+		if paidCounts[victim] != roundCount {
+			t.Errorf("the victim is paid in %d of %d rounds", paidCounts[victim], roundCount)
+		}
+	}
+	t.Run("in the same round", func(t *testing.T) { checkVictimCredit(t, 4, 4) })
+	t.Run("one round earlier", func(t *testing.T) { checkVictimCredit(t, 6, 5) })
+	for name, age := range map[string]int{"in the same round": model.HistoryCycles + 3, "one round earlier": model.HistoryCycles + 2} {
+		t.Run("long epoch "+name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "the victim is paid in", func(t *testing.T) { checkVictimCredit(t, model.HistoryCycles+3, age) })
+		})
+	}
+}
+
+// The model moves steadily, so the labs' common response shows over several rounds and hardly in one. The others' updates drift with their momentum.
+// The last lab shuffles one small data set in each round, so its updates are all about equally far apart.
+func TestLabWithASmallDataSetIsPaid(t *testing.T) {
+	checkHonestCredit(t, startReplayRun(t), 24, func(lab, round int) []float32 {
+		response := scaleVector(generatePart(replayLabCount, 0, 0.0016), float32(round-12))
+		if lab == replayLabCount-1 {
+			return addVectors(response, generatePart(lab, 0, 0.02), generatePart(lab, round, 0.008))
+		}
+		return addVectors(response, generatePart(lab, 0, 0.01), generatePart(lab, round, 0.007), generatePart(lab, round+1, 0.007))
+	})
+}
+
+func TestLazyForgeriesAreNotPaid(t *testing.T) {
+	const lab = replayLabCount - 1
+	for name, getForgery := range map[string]func(round int) []float32{
+		"three quarters of the rows are replayed": func(round int) []float32 {
+			const replayedCount = 3 * replayParameterCount / 4
+			return append(generateResponsiveUpdate(lab, 1)[:replayedCount], generateResponsiveUpdate(lab, round)[replayedCount:]...)
+		},
+		"every third update is oversized": func(round int) []float32 {
+			return scaleVector(generateResponsiveUpdate(lab, round), []float32{1000, 1, 1}[round%3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) { checkLastLabIsUnpaid(t, getForgery) })
+		})
+	}
+}
+
+// The model moves so little that most of a lab's updates have exactly the signs of the previous one.
+func TestLabThatRepeatsItsBatchesIsPaidAtATinyRate(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected at least 97%", func(t *testing.T) {
+		teacher := generateVector(rand.New(rand.NewPCG(1, 2)), regressionInputCount*regressionOutputCount, 0.1)
+		r := startHonestRun(t, networkOptions{Weights: make([]float32, len(teacher)), LabCount: 7, Settings: map[string]any{"stripes": 4}})
+		checkHonestCredit(t, r, 20, func(lab, round int) []float32 {
+			return trainRegression(r.getLocalWeights(lab), teacher, rand.New(rand.NewPCG(uint64(lab), uint64(round*min(lab, 1)))), 1e-5)
+		})
+	})
+}
