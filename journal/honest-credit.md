@@ -40,6 +40,7 @@ Aggregating 600 pieces took 27.9 instead of 26.6 ms at 1 bit, and 35.2 instead o
 
 Training on the same batches moves ever further from its earlier updates, and noisy replays do not. A run of near repetitions is spared if its ends are at least 1.2 mean steps apart, and 0.7 of what a random walk would give.
 
+- **A wrong guess:** that only training drifts. A replay can [flip two more signs per cycle](bugs/bug-drifting-replay-paid.md), so a tiny drift spares no lab while most respond clearly.
 - **One step shows no drift.** Counting it cost nothing with one fragment, and the credit with four, each of which has a first step. It is spared unless the lab lacks the others' response.
 - **A drifting lab is not compared with other labs' updates,** because a copy of its last one would frame it. That is the likely reason why one of three `steady_ascent` colluders is now always paid, at 0.12 instead of 0.07 nats with unequal weights.
   Ending the exemption where most labs respond clearly changed nothing.

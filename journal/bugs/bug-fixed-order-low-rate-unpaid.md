@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestLabThatRepeatsItsBatchesIsPaidAtLowRates`: five schedules, epochs of 1, 3 and 6 cycles, and 1 and 4 fragments.
 
-**Cost.** A replay with a little noise can be paid one round longer. If the model moves so little that only one or two sampled signs change per cycle, a lab on the same batches publishes what a rescaled replay would, and still loses credit.
+**Cost.** A replay with a little noise can be paid one round longer. If the model moves so little that only one or two sampled signs change per cycle, a lab on the same batches publishes what a rescaled replay would, and [still loses credit](bug-fixed-order-tiny-rate-unpaid.md).

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** Effects add no harm while a lab with over a third of the weight takes part. An unscored lab counts in the mean with the typical effect. The hidden opposition, which also rested on one cosine to the heavy lab, has a larger tolerance there. [Honest credit](../honest-credit.md#effects) has the figures.
 
-**Test.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation`.
+A second tester still found up to 7 of 80 rounds unpaid beside a lab with two thirds of the weight or more, whose one measurement of the response was every bound. The response now adds no harm there either. The three runs that had failed lose nothing.
 
-**Cost.** Beside such a lab, poison that only the effect shows loses reputation, but no credit.
+**Tests.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation` and `TestResponseThatOneHeavyLabMeasuresCostsNoCredit`.
+
+**Cost.** Beside such a lab, poison that only the effect shows loses reputation, but no credit. Beside one with about two thirds of the weight only anomalies stop the credit, so a flip with a forged signature is paid.

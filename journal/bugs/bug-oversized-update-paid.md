@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestOnlyUpdatesFarAboveTheHonestSizeAreNotPaid`.
 
-**Cost.** The reference can be the largest honest norm, so a slow lab's update times 50 can stay below the bound. A lab that is really 32 times as large as the others needs a weight that says so.
+**Cost.** The reference can be the largest honest norm, so a slow lab's update times 50 can stay below the bound. A lab that is really 32 times as large as the others needs a weight that says so. An [occasional oversized update](bug-lazy-forgeries-paid.md) is paid.

@@ -13,7 +13,7 @@ In 44 rounds the two victims earned 84% and 80% of their credit, and the attacke
 
 **Fixed part.** An update with a part that only the current model explains is not judged by the earlier updates that resemble it ([honest credit](../honest-credit.md#predictions)). On the seeds 12 and 13 of `long_epochs`, honest labs earned 440 of 440 credits instead of 437.
 
-**What remains.** An attacker can subtract its prediction from its own training. The victim's update then opposes that earlier one, exactly as the update of a lab that subtracts does. Sparing it would pay every subtraction.
+**What remains.** An attacker can subtract its prediction from its own training. The victim's update then opposes that earlier one, exactly as the update of a lab that subtracts does. Sparing it would pay every subtraction. At a low rate, [a replay of a long epoch](bug-replayed-epoch-frames-lab.md) takes the victim's credit too.
 
 **Workaround.** Shuffle each epoch, with a private seed.
 

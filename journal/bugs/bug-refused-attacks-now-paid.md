@@ -9,7 +9,7 @@ Status: open
 **Cause.** The statistical checks that refused these also refused honest labs, and are [deleted](../reputation.md#the-audit). Scores act [a cycle later](../allowances.md#what-stands-in-the-way), and no anomaly covers a replay of some stripes.
 
 **Fixed part.** Mixtures, replayed aggregates, predictions, subtractions and strongly noisy replays were paid too, until [reuse](../reuse-and-inversion.md) became an anomaly.
-Partial replays are found by [the hashes of their pieces](../honest-credit.md#signatures) since 0.6.0.
+Replays of whole stripes, but [not of rows](bug-lazy-forgeries-paid.md), are found by [the hashes of their pieces](../honest-credit.md#signatures) since 0.6.0.
 
 **Label flips** resemble another language, so their pay may be unavoidable, but their cost misses the target of 0.05. Release 0.4.0 [told the two apart](bug-minority-language-excluded.md) in most runs, by the blocks that they train.
 `TestLabelFlipsCostAtMostTheirShareOfAMixture` only checks 0.41 nats, the bound of an undefended mixture.

@@ -1,0 +1,13 @@
+# Replayed rows, old replays and occasional oversized updates are paid
+
+Status: open
+
+**Found by** a model-run tester, on real nodes.
+
+**Symptom.** Each of these earned 26 of 26 credits: a replay of three quarters of each tensor's rows, another lab's rescaled update of 10 rounds before, and a lab that multiplies every third update by 1,000.
+
+**Cause.** A sign hash covers a whole stripe, whose blocks come from all rows. The history has 8 cycles. Two ordinary updates remove the harm of an oversized one, which is clipped anyway.
+
+**Attempts.** None yet. Honest labs repeat most rows of [a large vocabulary](bug-real-vocabulary-partial-replay.md) too.
+
+**Test.** `TestLazyForgeriesAreNotPaid`, which is expected to fail. `TestLabWhoseEarlierEpochIsReplayedIsPaid` has the old replay.

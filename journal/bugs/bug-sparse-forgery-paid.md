@@ -1,0 +1,15 @@
+# Noise and noisy replays are paid if most blocks are zero
+
+Status: open
+
+**Found by** a model-run tester, on real nodes.
+
+**Symptom.** Three of ten labs published noise, a noisy replay and a noisy constant, with the same 55% of the blocks zero. They earned 90 of 90 credits, and 31 in release 0.5.0.
+
+**Cause.** To pay [sparse labs](bug-sparse-update-scored-as-replay.md), no lab with under half of the typical lab's touched values was tested for noise.
+
+**Fixed part.** The expected signal is proportional to a lab's touched values, and only a lab with under an eighth is exempt. The three labs earn 53 of 90, as with dense updates: the replay and the constant are paid again once the model has converged. With other blocks in each round they earn 39, and 56 in 0.5.0.
+
+**What remains.** With 90% of the blocks zero they earn 90 of 90, and 33 in 0.5.0, which counted untouched values as repeated and so did not pay honest sparse labs either. A lower limit was not tried: a light lab with rare rows has no measurable signal.
+
+**Test.** `TestSparseForgeriesAreNotPaid`, whose case of 10% is expected to fail.
