@@ -123,20 +123,19 @@ func (c *comparison) measureNoise(lab *change) float64 {
 		return -1
 	}
 	ratio := c.getChangeRatio(lab)
-	getMinSignal := func(typicalSignal float64) float64 {
-		// The signal beyond that of noise, which is 1, is proportional to touchedShare. The response shows what maxSignal has cut off.
-		excess := max(typicalSignal-1, c.typical.response*c.typical.response*c.bitCount)
-		expected := min(typicalSignal, 1+touchedShare*excess)
-		return min(expected/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(expected-2, 0, 1)
-	}
-	minSignal := getMinSignal(c.typical.signal)
+	// The signal beyond that of noise, which is 1, is proportional to touchedShare. The response shows what maxSignal has cut off.
+	expectedSignal := min(c.typical.signal, 1+touchedShare*max(c.typical.signal-1, c.typical.response*c.typical.response*c.bitCount))
+	minSignal := min(expectedSignal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(expectedSignal-2, 0, 1)
 	// A weak response shows sooner in the median over the peers than in their squares.
 	minResponse := max(0.7*c.getNoise(), c.typical.response/8)
 	anomaly := min(minSignal-lab.signal, 2*(minResponse-lab.response)/c.getNoise(), 5*(ratio-maxSteadyRatio))
 	if lab.drift > 0 {
-		// A model that moves slowly gives all labs a far lower stepSignal than signal.
-		deficit := max(minSignal-lab.signal, getMinSignal(c.typical.stepSignal)-lab.stepSignal)
-		anomaly = max(anomaly, min(deficit, 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05))))
+		// A lab that shuffles a small data set does not drift either, and a slow model gives it no stepSignal. But it responds as most do.
+		signal := lab.signal
+		if lab.response < c.typical.response/2 {
+			signal = min(signal, lab.stepSignal)
+		}
+		anomaly = max(anomaly, min(minSignal-signal, 10*(min(1.15, (1+c.typical.drift)/2)-max(lab.drift, 1.05))))
 	}
 	anomaly = clamp(anomaly, -1, 1)
 	return min(anomaly, anomaly*c.getPeerShare())

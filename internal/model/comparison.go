@@ -117,7 +117,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 			}
 		}
 	}
-	// Attackers lower the last five in the honest labs too, so their upper terciles are typical.
+	// Attackers lower the last four in the honest labs too, so their upper terciles are typical.
 	c.typical = change{
 		distance:       c.findQuantile(1, 2, func(lab *change) float64 { return lab.distance }),
 		persistence:    c.findQuantile(1, 2, func(lab *change) float64 { return lab.persistence }),
@@ -128,7 +128,6 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		agreement:      c.findQuantile(2, 3, func(lab *change) float64 { return lab.agreement }),
 		response:       c.findQuantile(2, 3, func(lab *change) float64 { return lab.response }),
 		signal:         c.findQuantile(2, 3, func(lab *change) float64 { return lab.signal }),
-		stepSignal:     c.findQuantile(2, 3, func(lab *change) float64 { return lab.stepSignal }),
 	}
 	return c
 }

@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** Its updates are all equally far apart, as noisy replays are, so it needed a signal in its last step. The limit came from the typical signal over three steps, which is two to three times that of one while the model moves slowly.
 
-**Fix.** The signal of one step is compared with the typical signal of one step. The lab earns every credit on both seeds.
+**Fix.** The last step is judged only if the lab has under half of the typical response. The lab earns every credit on both seeds.
+Comparing it with the typical signal of one step did that too, but paid 22% instead of 16% of `replay:noise=1`.
 
 **Test.** `TestLabWithASmallDataSetIsPaid`.
 
-**Cost.** While the model moves slowly, a new noisy replay can be paid until its honest updates have left the baseline of three cycles.
+**Cost.** A new noisy replay that happens to respond can be paid until its honest updates have left the baseline of three cycles.
