@@ -68,6 +68,25 @@ def test_8_bit_optimizer_trains_and_recovers(start_network: StartNetwork, packag
     assert evaluate_round(client, 3) < 0.5 * evaluate_round(client, 0)
 
 
+@require_package("torchao")
+@pytest.mark.parametrize("kind", ["nf4", "intx"])
+def test_frozen_local_weight_may_be_quantized(start_network: StartNetwork, kind: str) -> None:
+    from torchao import quantization
+
+    def train_lab(client: jinhollow.Client, seed: int) -> list[bool]:
+        job = Job(seed)
+        layer = job.model[0].base = nn.Linear(256, 64, bias=False).requires_grad_(False)
+        if kind == "nf4":
+            layer.weight = nn.Parameter(quantization.to_nf4(layer.weight.data), requires_grad=False)
+        else:
+            quantization.quantize_(layer, quantization.IntxWeightOnlyConfig())
+        with job.open_lab(client, steps_per_round=3, local=["0.base.weight"]) as lab:
+            job.run_steps(6)
+        return [result.accepted for result in lab.results]
+
+    assert run_labs(start_network(INITIAL), train_lab) == [[True, True]] * 4
+
+
 def run_deepspeed_script(stage: int, directory: Path) -> tuple[torch.Tensor, list[float]]:
     """Return the final weights, and how far each step has moved a weight unless it has loaded a model."""
     os.environ |= {"ZERO_STAGE": str(stage), "TORCH_EXTENSIONS_DIR": str(directory / "extensions")}

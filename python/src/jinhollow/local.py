@@ -15,7 +15,15 @@ from jinhollow.control import ControlGroup
 from jinhollow.monitor import Checksums
 from jinhollow.optimizers import reset_optimizer_state
 from jinhollow.reporter import logger
-from jinhollow.tensors import References, Tensors, allow_inplace_update, get_local_shard, is_finite, supports_arithmetic
+from jinhollow.tensors import (
+    References,
+    Tensors,
+    allow_inplace_update,
+    get_local_shard,
+    is_finite,
+    is_plain,
+    supports_arithmetic,
+)
 
 # A parameter has grown if its largest magnitude exceeds both this multiple of a backup's, and a minimum.
 _MAX_GROWTH_FACTOR = 10
@@ -92,6 +100,8 @@ class LocalTensors:
             if tensor is None or tensor.is_meta or not supports_arithmetic(tensor) or tensor in self._copies:
                 continue
             shard = get_local_shard(tensor).detach()
+            if not is_plain(shard):  # A quantized subclass has a floating-point dtype, but may not support a copy.
+                continue
             if not is_finite(shard):
                 if copy is not None and copy.shape == shard.shape:
                     with allow_inplace_update(shard):
