@@ -189,6 +189,56 @@ def test_deepspeed_unknown_layout_is_refused(start_network: StartNetwork, tmp_pa
         wait_for_ranks()
 
 
+def create_tied_model() -> nn.Module:
+    """Return a module with the names of the pipeline in train_tied_pipeline."""
+    tied = nn.ModuleDict({"tied": nn.Linear(32, 32)})
+    return nn.ModuleDict({"tied_modules": tied, "1": nn.Linear(32, 8), "2": nn.Linear(8, 16), "3": nn.Linear(16, 32)})
+
+
+def train_tied_pipeline() -> tuple[Tensors, Tensors, list[bool]]:
+    """Return the final parameters, their master weights, and whether each update was accepted."""
+    import deepspeed
+    from deepspeed.pipe import LayerSpec, PipelineModule, TiedLayerSpec
+
+    with mock.patch("deepspeed.comm.torch.build_shm_op", lambda: None):
+        deepspeed.init_distributed("gloo")
+    tied = TiedLayerSpec("tied", nn.Linear, 32, 32, tied_weight_attr=["weight", "bias"])
+    layers = [tied, *(LayerSpec(nn.Linear, *sizes) for sizes in itertools.pairwise([32, 8, 16, 32])), tied]
+    model = PipelineModule(layers, num_stages=2, loss_fn=nn.functional.mse_loss, partition_method="uniform")
+    engine, optimizer = initialize_deepspeed(model, {"stage": 1})
+    with jinhollow.Lab(engine, optimizer, steps_per_round=3) as lab:
+        for _ in range(6):
+            engine.train_batch(iter([(torch.randn(1, 32), torch.randn(1, 32))]))
+    weights = {name: parameter.detach().clone() for name, parameter in model.named_parameters()}
+    masters = {name: deepspeed.utils.safe_get_full_fp32_param(one) for name, one in model.named_parameters()}
+    return weights, masters, [result.accepted for result in lab.results]
+
+
+@require_package("deepspeed")
+def test_deepspeed_stages_partition_tied_tensor_differently(start_network: StartNetwork, tmp_path: Path) -> None:
+    nodes = start_network(initial := create_tied_model())
+
+    def train_lab(client: jinhollow.Client, _: int) -> None:
+        optimizer = torch.optim.SGD((model := copy.deepcopy(initial)).parameters(), lr=0.001)
+        with jinhollow.Lab(model, optimizer, steps_per_round=1, client=client):
+            for _ in range(2):
+                for parameter in model.parameters():
+                    parameter.grad = torch.randn_like(parameter)
+                optimizer.step()
+
+    with start_ranks(nodes[0], tmp_path, 4, train_tied_pipeline) as wait_for_ranks:
+        others, results = start_thread(run_labs, nodes[1:], train_lab), wait_for_ranks()
+    others.result(TIMEOUT_SECONDS)
+
+    certified = nodes[0].create_client().get_weights(2)
+    assert results[0][2] == [True, True]
+    for weights, masters, _ in results:
+        assert "tied_modules.tied.weight" in weights
+        torch.testing.assert_close(
+            [weights, masters], [{name: certified[name] for name in weights}] * 2, rtol=0, atol=0
+        )
+
+
 @require_package("deepspeed")
 def test_deepspeed_publishes_partitioned_masters_after_sigterm(binary: Path, tmp_path: Path) -> None:
     with start_server() as server:

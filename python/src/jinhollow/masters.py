@@ -199,7 +199,11 @@ class MasterWeights:
     def _list_piece_copies(self, piece: Piece) -> list[torch.Tensor]:
         if not self.may_exist or piece.key not in self._parameters:
             return []
-        return self._list_copies(piece.key) if self.partitions.get(piece.key, piece.box) == piece.box else []
+        if (partition := self.partitions.get(piece.key)) is None:
+            return self._list_copies(piece.key)
+        start = piece.box.offsets[0] - partition.offsets[0]
+        copies = self._list_copies(piece.key) if 0 <= start < partition.size[0] else []
+        return [select_partition(copy, piece.box._replace(offsets=(start,))) for copy in copies]
 
     def _list_copies(self, key: str) -> list[torch.Tensor]:
         parameter = self._parameters[key]

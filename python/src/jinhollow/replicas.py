@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping, Sequence
+from itertools import pairwise
 from typing import Any, cast
 
 import torch
@@ -32,6 +33,19 @@ def _check_model(model: nn.Module) -> None:
     for name, parameter in model.named_parameters():
         if nn.parameter.is_lazy(parameter) or (parameter.is_meta and parameter.requires_grad):
             raise UnsupportedError(f"parameter {name!r} has no memory yet; materialize the model first")
+
+
+def _intersect_partitions(partitions: Mapping[int, Box], replicas: list[int]) -> dict[Box, list[int]]:
+    """Cut a tensor at the bounds of all `partitions`, since each pipeline stage divides a tied tensor differently.
+
+    The ranks of each part start with those that have its master weights.
+    """
+    ranges = {rank: range(box.offsets[0], box.offsets[0] + box.size[0]) for rank, box in partitions.items()}
+    shape, holders = next(iter(partitions.values())).shape, {}
+    for start, stop in pairwise(sorted({bound for one in ranges.values() for bound in (one.start, one.stop)})):
+        if ranks := [rank for rank, elements in ranges.items() if start in elements]:
+            holders[Box((start,), (stop - start,), shape)] = list(dict.fromkeys(ranks + replicas))
+    return holders or {Box((0,), (0,), shape): replicas}
 
 
 class Replicas:
@@ -77,13 +91,13 @@ class Replicas:
                 holders.setdefault(key, {}).setdefault(box, []).append(rank)
         self.is_pipeline = any(len(boxes) < len(holders) for boxes in all_boxes)
         self.is_complete = not self.is_pipeline and all(len(shards) == 1 for shards in holders.values())
-        owners: dict[str, dict[Box, list[int]]] = {}
+        owners: dict[str, dict[int, Box]] = {}
         for rank, boxes in enumerate(self.control.gather_objects(dict(partitions))):
             for key in boxes.keys() & holders.keys():
-                owners.setdefault(key, {}).setdefault(boxes[key], []).append(rank)
-        for key, shards in owners.items():
+                owners.setdefault(key, {})[rank] = boxes[key]
+        for key, boxes_by_rank in owners.items():
             (replicas,) = holders[key].values()
-            holders[key] = {box: list(dict.fromkeys(ranks + replicas)) for box, ranks in shards.items()}
+            holders[key] = _intersect_partitions(boxes_by_rank, replicas)
         self.holders.update(holders)
         self.partitioned_keys.update(owners)
         for key, shards in holders.items():
@@ -107,8 +121,9 @@ class Replicas:
                 )
 
     def is_replicated(self, key: str) -> bool:
-        """Report whether several ranks have all of a tensor, and of its master weights."""
-        return len(self.holders[key]) == 1 and len(next(iter(self.holders[key].values()))) > 1
+        """Report whether several ranks have all of a tensor. Its master weights may be partitioned."""
+        is_whole = len(self.holders[key]) == 1 or key in self.partitioned_keys
+        return is_whole and len(next(iter(self.holders[key].values()))) > 1
 
     def select_shard(self, piece: Piece, shards: Tensors) -> torch.Tensor:
         """Return the shard of `piece`. `shards` has the results of locate_shard, by key."""
