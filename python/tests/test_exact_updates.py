@@ -21,6 +21,7 @@ from support import TIMEOUT_SECONDS, StartNetwork, run_labs, start_thread
 from test_fragments import FRAGMENT_COUNT, select_rows
 from torch import distributed, nn
 from torch.distributed import fsdp
+from torch.distributed.optim import ZeroRedundancyOptimizer
 
 import jinhollow
 import jinhollow.huggingface
@@ -124,12 +125,18 @@ def train_stack(stack: str, dtype: torch.dtype, weights: Tensors, count: int, op
         return train_deepspeed(stack, model, weights, count, options)
     if stack == "fsdp2":
         fsdp.fully_shard(model, mesh=distributed.init_device_mesh("cpu", (2,)))
-    elif stack == "ddp":
+    elif stack in ("ddp", "zero-redundancy"):
         module = nn.parallel.DistributedDataParallel(model)
     parameters = {name: parameter for name, parameter in model.named_parameters() if parameter.requires_grad}
     master_class = MasterWrapperSgd if stack in ("wrapper", "declared") else MasterStateSgd
     inner: Any = (master_class if dtype != torch.float32 else torch.optim.SGD)(parameters.values(), lr=LEARNING_RATE)
-    get_master = getattr(optimizer := inner, "get_master", torch.Tensor.detach)
+    optimizer = inner
+    if stack == "zero-redundancy":
+        optimizer = ZeroRedundancyOptimizer(list(parameters.values()), type(inner), lr=LEARNING_RATE)
+        inner = optimizer.optim
+        stepped = set(inner.param_groups[0]["params"])
+        parameters = {name: parameter for name, parameter in parameters.items() if parameter in stepped}
+    get_master = getattr(inner, "get_master", torch.Tensor.detach)
     for name, parameter in {} if options else parameters.items():
         values = weights[name]
         if is_sharded(parameter):
@@ -216,7 +223,7 @@ def check_stack(start_network: StartNetwork, directory: Path, stack: str, dtype:
 
 
 RANK_COUNTS = {"wrapper": 1, "declared": 1, "peft": 1, "lightning": 1}
-RANK_COUNTS |= {"trainer": 2, "accelerate": 2, "ddp": 2, "fsdp2": 2, "pipeline": 2}
+RANK_COUNTS |= {"trainer": 2, "accelerate": 2, "ddp": 2, "fsdp2": 2, "pipeline": 2, "zero-redundancy": 2}
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)

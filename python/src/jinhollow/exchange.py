@@ -147,7 +147,12 @@ class WeightExchange:
         self._rounded_pieces: set[Piece] = set()
         self._state_entry_count = optimizers.count_state_entries()  # as of the last step
         tensors = declared.get_tensors(declared.shared | declared.frozen)
-        replicas.exchange_layouts({key: tensors[key] for key in declared.declaration.specs}, masters.partitions)
+        master_keys = masters.list_keys_with_copies(optimizers.list_tensors())
+        replicas.exchange_layouts(
+            {key: tensors[key] for key in declared.declaration.specs},
+            masters.partitions,
+            {key for key, spec in declaration.specs.items() if spec.has_master and key in master_keys},
+        )
         self.fragments = [
             Fragment(declaration, replicas.holders, read_rows(entries), (Kind.TRAINED, Kind.AVERAGED))
             for entries in network["fragments"]

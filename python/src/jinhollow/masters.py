@@ -85,6 +85,11 @@ class MasterWeights:
         master_ids = set(map(id, self._offloaded.values()))
         return [tensor for tensor in stepped_tensors if id(tensor) not in master_ids]
 
+    def list_keys_with_copies(self, stepped_tensors: Sequence[torch.Tensor]) -> set[str]:
+        """Return the parameters of which this rank has a copy, or may get one because it steps them."""
+        stepped_ids = set(map(id, stepped_tensors)) if self.may_exist else set()
+        return {key for key, one in self._parameters.items() if id(one) in stepped_ids or self._list_copies(key)}
+
     def check_offloaded(self) -> None:
         """Call this after a step. Parameters with equal initial values may have been paired in another order."""
         for key, master in self._offloaded.items():

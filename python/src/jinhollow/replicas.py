@@ -80,15 +80,23 @@ class Replicas:
             for tensor in cast(Any, filter(is_sharded, self.model.parameters()))
         )
 
-    def exchange_layouts(self, tensors: Tensors, partitions: Mapping[str, Box]) -> None:
-        """Learn which ranks hold each tensor. The arguments are this rank's tensors and MasterWeights.partitions."""
+    def exchange_layouts(self, tensors: Tensors, partitions: Mapping[str, Box], master_keys: set[str]) -> None:
+        """Learn which ranks hold each tensor.
+
+        The arguments are this rank's tensors, MasterWeights.partitions and MasterWeights.list_keys_with_copies.
+        """
         own, holders = (
             {key: locate_shard(tensor)[1] for key, tensor in tensors.items()},
             dict[str, dict[Box, list[int]]](),
         )
-        for rank, boxes in enumerate(all_boxes := self.control.gather_objects(own)):
+        all_boxes, all_master_keys = self.control.gather_objects(own), self.control.gather_objects(master_keys)
+        for rank, boxes in enumerate(all_boxes):
             for key, box in boxes.items():
                 holders.setdefault(key, {}).setdefault(box, []).append(rank)
+        # With ZeroRedundancyOptimizer, only one replica has the master weights, so it must be the owner.
+        for key, shards in holders.items():
+            for box, ranks in shards.items():
+                shards[box] = list(dict.fromkeys([rank for rank in ranks if key in all_master_keys[rank]] + ranks))
         self.is_pipeline = any(len(boxes) < len(holders) for boxes in all_boxes)
         self.is_complete = not self.is_pipeline and all(len(shards) == 1 for shards in holders.values())
         owners: dict[str, dict[int, Box]] = {}
