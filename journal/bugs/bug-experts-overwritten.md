@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Plain tensors with one name and shape counted as replicas, but DeepSpeed numbers its experts per rank.
 
-**Fix.** `Lab()` raises for a tensor that is marked as an expert. For any other library, the ranks compare 64 values of each replica after the first step. Supporting these experts needs a founding model with all of them, which `save_model` of one rank is not.
+**Fix.** `Lab()` raises for a tensor that is marked as an expert. For any other library, the ranks compare 64 values of each replica after the first step, and [before each update](bug-zero-head-hides-experts.md). Supporting these experts needs a founding model with all of them, which `save_model` of one rank is not.
 
 **Test.** `test_experts_under_one_name_are_refused`.
 

@@ -129,3 +129,24 @@ def test_experts_under_one_name_are_refused(start_network: StartNetwork, tmp_pat
     with start_ranks(node, tmp_path, 2, train_unequal_ranks, is_marked) as wait_for_ranks:
         wait_for_ranks()
     assert not node.create_client().get_status().published
+
+
+def train_experts_behind_zero_head() -> None:
+    distributed.init_process_group("gloo")
+    job = Job(distributed.get_rank())
+    for parameter in job.model[2:].parameters():
+        parameter.register_post_accumulate_grad_hook(lambda tensor: distributed.all_reduce(tensor.grad))
+    lab = jinhollow.Lab(job.model, job.optimizer, steps_per_round=5)
+    job.run_steps(1)  # It moves only the head.
+    with pytest.raises(jinhollow.UnsupportedError, match=r"'0\.(weight|bias)' has the same name and shape"):
+        job.run_steps(4)
+    lab.close()
+
+
+def test_experts_that_move_after_first_step_are_refused(start_network: StartNetwork, tmp_path: Path) -> None:
+    initial = copy.deepcopy(INITIAL)
+    torch.nn.init.zeros_(initial[4].weight)
+    node = start_network(initial)[0]
+    with start_ranks(node, tmp_path, 2, train_experts_behind_zero_head) as wait_for_ranks:
+        wait_for_ranks()
+    assert not node.create_client().get_status().published

@@ -238,6 +238,10 @@ class WeightExchange:
         """Copy a round's fragment to the snapshot, and report whether a parameter differs from its base."""
         self._check_module(self._check_frozen_tensors)
         self._report_faults(must_wait=True)
+        try:
+            self._replica_check.compare_replicas()
+        except UnsupportedError as error:
+            self._share_fault(None, error)
         self._restore_averaged_tensors()
         index = round_number % len(self.fragments)
         has_changed = self._control.call_deferred(self._copy_fragment, index, self.transfers.snapshot)

@@ -49,41 +49,51 @@ def _has_one_box(tensor: Any) -> bool:
 
 
 class ReplicaCheck:
-    """Compares the replicas after the first step that changes any. All ranks call each method together."""
+    """Compares how far the replicas have moved since the last load. All ranks call each method together."""
 
     def __init__(self, keys: Sequence[str], parameters: Tensors, control: ControlGroup) -> None:
         """`keys` are those of the replicated tensors, and equal on all ranks. `parameters` are this rank's."""
         self._keys, self._parameters, self._control = keys, parameters, control
         self._loaded: torch.Tensor | None = None
+        self._step_count = 0  # since the last load
+        self._has_moved = False
 
     def record_load(self) -> None:
         if self._keys:
-            self._loaded = self._read_bounds()[0]
+            self._loaded, self._step_count = self._read_samples()[0], 0
 
     def check_step(self) -> None:
-        if not self._keys or self._loaded is None or not self._control.is_connected:
+        """Compare the replicas up to the first step that changes any, so that most errors are raised at once."""
+        self._step_count += 1
+        if not self._has_moved:
+            self.compare_replicas()
+
+    def compare_replicas(self) -> None:
+        """Call it before each snapshot, since a tensor may get its first gradient in any step."""
+        if self._loaded is None or not self._control.is_connected:
             return
-        highest, negated_lowest, rounding_error = self._read_bounds()
-        spread = (highest + negated_lowest - rounding_error).clamp(min=0)
-        movement = (highest - self._loaded).abs().maximum((negated_lowest + self._loaded).abs())
+        values, rounding_error = self._read_samples()
+        bounds = torch.stack([values - self._loaded, self._loaded - values, rounding_error])
+        highest, negated_lowest, rounding_error = self._control.reduce_maxima(bounds.where(~bounds.isnan(), -math.inf))
+        # Stochastic rounding makes the difference of two replicas a random walk.
+        spread = (highest + negated_lowest - rounding_error * math.sqrt(max(self._step_count, 1))).clamp(min=0)
+        movement = highest.maximum(negated_lowest)
         spreads, movements = (one.nan_to_num(0, 0, 0).norm(dim=1) for one in (spread, movement))
         # Replicas on different hardware may differ by a small part of the step.
         if keys := [key for key, is_split in zip(self._keys, 2 * spreads > movements, strict=True) if is_split]:
             raise UnsupportedError(
-                f"tensor {keys[0]!r} has the same name and shape on several ranks, but a step has given them different "
-                f"values, and only one rank's would be published; average its gradients, shard it as a DTensor, "
-                "or pass the process_group whose ranks are replicas"
+                f"tensor {keys[0]!r} has the same name and shape on several ranks, but a step or an edit has given them "
+                f"different values, and only one rank's would be published; average its gradients, shard it as a "
+                "DTensor, or pass the process_group whose ranks are replicas"
             )
-        if movements.any():
-            self._keys = []
+        self._has_moved |= bool(movements.any())
 
-    def _read_bounds(self) -> torch.Tensor:
-        """Return the maxima over the ranks of the first values, their negations, and twice their rounding errors."""
-        bounds = torch.full((3, len(self._keys), _SAMPLE_ELEMENTS), -math.inf, dtype=torch.float32, device="cpu")
+    def _read_samples(self) -> torch.Tensor:
+        """Return the first values of each tensor, and twice their rounding errors. Those that this rank lacks are NaN."""
+        samples = torch.full((2, len(self._keys), _SAMPLE_ELEMENTS), math.nan, dtype=torch.float32, device="cpu")
         for index, key in enumerate(self._keys):
             shard = get_local_shard(self._parameters[key]).detach() if key in self._parameters else None
             if shard is not None and is_plain(shard) and supports_arithmetic(shard):
                 values, limits = shard.flatten()[:_SAMPLE_ELEMENTS].float().cpu(), torch.finfo(shard.dtype)
-                rounding_error = 2 * limits.eps * (values.abs() + limits.tiny)
-                bounds[:, index, : len(values)] = torch.stack([values, -values, rounding_error])
-        return self._control.reduce_maxima(bounds)
+                samples[:, index, : len(values)] = torch.stack([values, 2 * limits.eps * (values.abs() + limits.tiny)])
+        return samples
