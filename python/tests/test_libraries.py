@@ -239,6 +239,27 @@ def test_deepspeed_stages_partition_tied_tensor_differently(start_network: Start
         )
 
 
+def edit_gathered_weight() -> None:
+    import deepspeed
+
+    model = copy.deepcopy(INITIAL)
+    engine, optimizer = initialize_deepspeed(model, {"stage": 3, "stage3_param_persistence_threshold": 0})
+    gathered = deepspeed.zero.GatheredParameters([weight := model[4].weight], modifier_rank=0)
+    with jinhollow.Lab(engine, optimizer, steps_per_round=5) as lab:
+        expected = r"inside GatheredParameters.*'4\.weight'"
+        with pytest.raises(jinhollow.UnsupportedError, match=expected), gathered, lab.edit_weights():
+            weight.fill_(1)
+        with lab.edit_weights(), gathered:
+            weight.fill_(2)
+        assert (deepspeed.utils.safe_get_full_fp32_param(weight) == 2).all()
+
+
+@require_package("deepspeed")
+def test_deepspeed_edit_must_enclose_gathering(start_network: StartNetwork, tmp_path: Path) -> None:
+    with start_ranks(start_network(INITIAL)[0], tmp_path, 2, edit_gathered_weight) as wait_for_ranks:
+        wait_for_ranks()
+
+
 @require_package("deepspeed")
 def test_deepspeed_publishes_partitioned_masters_after_sigterm(binary: Path, tmp_path: Path) -> None:
     with start_server() as server:

@@ -12,7 +12,7 @@ from jinhollow.copies import HostFile
 from jinhollow.errors import UnsupportedError
 from jinhollow.fragments import Piece
 from jinhollow.tensors import Tensors, get_local_shard, is_finite, is_plain, locate_shard, select_partition
-from jinhollow.zero import DeepSpeedMasters, is_deepspeed_optimizer
+from jinhollow.zero import DeepSpeedMasters, is_deepspeed_optimizer, is_gathered
 
 MasterLookup = Callable[[torch.Tensor], torch.Tensor | None]
 """Returns the optimizer's copy of a parameter, if it has one."""
@@ -149,6 +149,12 @@ class MasterWeights:
             masters.drop_caches(model.parameters())
 
     def begin_edit(self) -> None:
+        for key, parameter in self._parameters.items() if self._deepspeed else []:
+            if is_gathered(parameter):
+                raise UnsupportedError(
+                    f"edit_weights() is inside GatheredParameters, which would write tensor {key!r} to its shards only "
+                    "after the edit has ended; use `with lab.edit_weights(), GatheredParameters(...):`"
+                )
         for key in self._parameters if self._lookup else []:
             shard = self._get_shard(key)
             if not all(_is_copy(copy, shard) for copy in self._list_copies(key)):

@@ -19,6 +19,11 @@ def is_deepspeed_optimizer(optimizer: object) -> bool:
     return hasattr(type(optimizer), "refresh_fp32_params")
 
 
+def is_gathered(parameter: torch.Tensor) -> bool:
+    """Report whether `parameter` is in a block of GatheredParameters, whose end writes it to the shards."""
+    return getattr(parameter, "_ds_z3_gathered_param_context_depth", 0) > 0
+
+
 class DeepSpeedMasters:
     """It keeps no view of a master weight, because offload_states moves them."""
 
