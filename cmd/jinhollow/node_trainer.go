@@ -27,7 +27,7 @@ func runTrainer(stopping, aborted context.Context, arguments []string, config *n
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	command.SysProcAttr = newTrainerAttributes()
-	err := adoptOrphans()
+	preexisting, err := adoptOrphans()
 	if err == nil {
 		err = command.Start()
 	}
@@ -36,7 +36,7 @@ func runTrainer(stopping, aborted context.Context, arguments []string, config *n
 		defer context.AfterFunc(stopping, func() { _ = command.Process.Signal(syscall.SIGTERM) })()
 		err = command.Wait()
 		if stopReaping(); err != nil {
-			stopOrphans(aborted)
+			stopOrphans(aborted, preexisting)
 		}
 	}
 	switch {

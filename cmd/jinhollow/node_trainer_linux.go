@@ -24,22 +24,45 @@ func newTrainerAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 }
 
-// adoptOrphans makes this process the parent of each descendant whose parent dies. The ranks of a launcher have their own sessions.
-func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
+// processIdentity is unique, although the kernel reuses an id.
+type processIdentity struct {
+	id        int
+	startTime string
+}
 
-// reapOrphans collects the children other than trainerID that have exited, and returns those that still run.
-func reapOrphans(trainerID int) (running []int) {
+// processTable maps each process to the id of its parent.
+type processTable map[processIdentity]int
+
+func listProcesses() processTable {
+	// These are indexes among the fields after the name, which may contain any character.
+	const parentIndex, startTimeIndex = 1, 19
+	processes := processTable{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/stat")
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // The process may have exited.
-		// The state and the parent's id follow the name, which may contain any character.
-		fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
-		id, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-		if len(fields) < 2 || string(fields[1]) != strconv.Itoa(os.Getpid()) || id == trainerID {
+		if fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:]); len(fields) > startTimeIndex {
+			id, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			processes[processIdentity{id, string(fields[startTimeIndex])}], _ = strconv.Atoi(string(fields[parentIndex]))
+		}
+	}
+	return processes
+}
+
+// adoptOrphans makes this process the parent of each descendant whose parent dies. The ranks of a launcher have their own sessions.
+// It returns the processes that precede the trainer, among which are the children that this one has inherited across exec.
+func adoptOrphans() (preexisting processTable, _ error) {
+	return listProcesses(), unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+}
+
+// reapOrphans collects the children other than trainerID that have exited, and returns those that still run and are not in preexisting.
+func reapOrphans(trainerID int, preexisting processTable) (running []int) {
+	for process, parentID := range listProcesses() {
+		if parentID != os.Getpid() || process.id == trainerID {
 			continue
 		}
-		if exitedID, err := syscall.Wait4(id, nil, syscall.WNOHANG, nil); exitedID == 0 && err == nil {
-			running = append(running, id)
+		_, isPreexisting := preexisting[process]
+		if exitedID, err := syscall.Wait4(process.id, nil, syscall.WNOHANG, nil); exitedID == 0 && err == nil && !isPreexisting {
+			running = append(running, process.id)
 		}
 	}
 	return running
@@ -52,7 +75,7 @@ func startReaping(trainerID int) (stop func()) {
 	go func() {
 		defer close(done)
 		for range exits {
-			reapOrphans(trainerID)
+			reapOrphans(trainerID, nil)
 		}
 	}()
 	return func() {
@@ -63,9 +86,9 @@ func startReaping(trainerID int) (stop func()) {
 }
 
 // stopOrphans sends SIGTERM to what a failed trainer has left, and SIGKILL after orphanTimeout or once aborted is cancelled.
-func stopOrphans(aborted context.Context) {
+func stopOrphans(aborted context.Context, preexisting processTable) {
 	terminated, deadline := map[int]bool{}, time.Now().Add(orphanTimeout)
-	for orphans := reapOrphans(0); len(orphans) > 0 && time.Since(deadline) < shutdownTimeout; orphans = reapOrphans(0) {
+	for orphans := reapOrphans(0, preexisting); len(orphans) > 0 && time.Since(deadline) < shutdownTimeout; orphans = reapOrphans(0, preexisting) {
 		for _, id := range orphans {
 			if aborted.Err() != nil || time.Now().After(deadline) {
 				_ = syscall.Kill(id, syscall.SIGKILL)

@@ -9,9 +9,11 @@ import (
 
 func newTrainerAttributes() *syscall.SysProcAttr { return nil }
 
+type processTable struct{}
+
 // Only Linux lets a process adopt its descendants.
-func adoptOrphans() error { return nil }
+func adoptOrphans() (processTable, error) { return processTable{}, nil }
 
 func startReaping(int) (stop func()) { return func() {} }
 
-func stopOrphans(context.Context) {}
+func stopOrphans(context.Context, processTable) {}

@@ -238,6 +238,25 @@ def test_killed_launcher_leaves_no_rank(binary: Path, tmp_path: Path, addresses:
     assert not is_running(int((tmp_path / "rank.pid").read_text()))
 
 
+def test_failed_trainer_leaves_inherited_processes(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
+    # The node inherits two children, and adopts a grandchild when the trainer kills its parent.
+    script = f"""
+        sleep {TIMEOUT_SECONDS} & echo $! >child.pid
+        mkfifo ready
+        sh -c 'sleep {TIMEOUT_SECONDS} & echo $! >grandchild.pid; echo >ready; wait' & parent_pid=$!
+        read line <ready
+        trainer="kill -KILL $parent_pid; while kill -0 $parent_pid; do sleep 0.1; done; exit 7"
+        exec {binary} node --config=node/node.toml -- sh -c "$trainer"
+    """
+    exit_code = subprocess.call(["sh", "-c", script], cwd=tmp_path, timeout=TIMEOUT_SECONDS)
+    pids = [int((tmp_path / name).read_text()) for name in ("child.pid", "grandchild.pid")]
+    running_pids = [pid for pid in pids if is_running(pid)]
+    for pid in running_pids:
+        os.kill(pid, signal.SIGKILL)
+    assert (exit_code, running_pids) == (1, pids)
+
+
 def test_trainer_has_the_default_action_of_sigpipe(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
     found_network(binary, tmp_path, addresses)
     command = [binary, "node", "--config=node/node.toml", "--", "grep", "SigIgn", "/proc/self/status"]
