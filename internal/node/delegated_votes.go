@@ -47,7 +47,10 @@ func (n *Node) RevokeDelegation(ctx context.Context) error { return n.replaceDel
 
 // replaceDelegation ends the previous delegation of the running process even if the disk fails.
 func (n *Node) replaceDelegation(ctx context.Context, next *delegation.Delegation) error {
-	_, err := callOnLoop(ctx, n, func(*loop) (none struct{}, _ error) {
+	_, err := callOnLoop(ctx, n, func(l *loop) (none struct{}, _ error) {
+		if next != nil {
+			next.EarlierLosses = l.replica.ListLosses()
+		}
 		n.delegation.Store(nil)
 		if err := delegation.Save(n.options.FS, next); err != nil {
 			return none, fmt.Errorf("store the delegation; the previous one may return at a restart: %w", err)
@@ -102,7 +105,7 @@ func (f *delegateFollower) confirmInherited() bool {
 		if current := n.delegation.Load(); current != nil && current != f.inherited {
 			return true, nil
 		}
-		if state := l.replica.GetDirectoryState(); state != signer.DirectoryOutdated {
+		if state := l.replica.GetDirectoryState(f.inherited.EarlierLosses); state != signer.DirectoryOutdated {
 			return state == signer.DirectoryConfirmed, nil
 		}
 		if n.delegation.Swap(nil) != nil {

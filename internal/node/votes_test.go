@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -12,6 +13,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/delegation"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -83,6 +86,75 @@ func TestDelegationOfAnOldDirectoryEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// See journal/bugs/bug-restart-ends-renewed-delegation.md.
+func TestDelegationDuringAnAbstention(t *testing.T) {
+	declareRestored := func(options *node.Options) { options.Recovery = signer.RecoveryRestored }
+	for name, test := range map[string]struct{ isDiskLost, isRevoked, hasFlag bool }{
+		"restart on a new disk":         {isDiskLost: true},
+		"restart after a restore":       {},
+		"backup of a new disk":          {isDiskLost: true, isRevoked: true},
+		"second restore without a flag": {isRevoked: true},
+		"second restore with the flag":  {hasFlag: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				lab := w.Labs[1]
+				w.WaitForRound(w.WaitForAccept(lab) + 2)
+				if lab.Stop(); test.isDiskLost {
+					lab.Disk = memoryfs.New()
+					lab.Start()
+				} else {
+					lab.Start(declareRestored)
+				}
+				delegateTo(w, 0, delegation.Timing, lab)
+				if lab.Stop(); test.isRevoked {
+					backup := lab.Disk.Clone()
+					lab.Start()
+					w.WaitForAccept(lab)
+					w.Require(lab.RevokeDelegation(w.Context))
+					lab.Stop()
+					lab.Disk = backup
+				}
+				if test.hasFlag {
+					lab.Start(declareRestored)
+				} else {
+					lab.Start()
+				}
+				w.WaitForAccept(lab)
+				change := proposeAndSpread(w, "settings.link_mbit = 7.0", w.Labs[0])
+				if !test.isRevoked && !test.hasFlag {
+					w.WaitUntil("the node follows its delegate", func() bool { return hasApproval(w, lab, change) })
+				} else if lab.GetDelegation() != nil || hasApproval(w, lab, change) {
+					t.Errorf("the node follows %v, expected no delegate", lab.GetDelegation())
+				}
+			})
+		})
+	}
+}
+
+// See journal/bugs/bug-snapshot-revives-delegation.md.
+func TestRecentSnapshotDoesNotReviveADelegation(t *testing.T) {
+	knownbug.ExpectFailure(t, "follows its revoked delegate", func(t *testing.T) {
+		nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+			w.StartAll()
+			w.WaitForRound(2)
+			lab := w.Labs[1]
+			delegateTo(w, 0, delegation.Timing, lab)
+			synctest.Wait() // The node signs nothing between the snapshot and the kill.
+			snapshot := lab.Disk.Clone()
+			w.Require(lab.RevokeDelegation(w.Context))
+			lab.Kill()
+			lab.Disk = snapshot
+			lab.Start()
+			w.WaitForAccept(lab)
+			if hasApproval(w, lab, proposeAndSpread(w, "settings.link_mbit = 7.0", w.Labs[0])) {
+				t.Error("the node follows its revoked delegate")
+			}
+		})
+	})
 }
 
 func TestLapsedDelegationDoesNotReturn(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -46,6 +47,14 @@ type Delegation struct {
 	// RoundPeriod and StragglerTimeout are those at the time of the delegation. Timing covers values near them.
 	RoundPeriod      genesis.Duration `json:"round_period"`
 	StragglerTimeout genesis.Duration `json:"straggler_timeout"`
+	// EarlierLosses precede the delegation, so they cannot hide its revocation.
+	EarlierLosses []signer.Loss `json:"-"`
+}
+
+// storedDelegation is the JSON form in the file. It has the fields that the API omits.
+type storedDelegation struct {
+	Delegation
+	Losses []signer.Loss `json:"earlier_losses,omitempty"`
 }
 
 // New returns the Delegation of self to delegate.
@@ -118,7 +127,11 @@ func (d *Delegation) Covers(config *genesis.Config, text string) bool {
 
 // Save durably stores d, which may be nil.
 func Save(fileSystem store.FS, d *Delegation) error {
-	data, err := json.Marshal(d)
+	var stored *storedDelegation
+	if d != nil {
+		stored = &storedDelegation{*d, d.EarlierLosses}
+	}
+	data, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
@@ -127,7 +140,8 @@ func Save(fileSystem store.FS, d *Delegation) error {
 }
 
 // Load returns what Save has stored, or nil.
-func Load(fileSystem store.FS) (d *Delegation, _ error) {
+func Load(fileSystem store.FS) (*Delegation, error) {
+	var stored *storedDelegation
 	data, err := store.ReadWholeFile(fileSystem, FileName)
 	const checksumSize = len(signing.Hash{})
 	switch {
@@ -135,8 +149,11 @@ func Load(fileSystem store.FS) (d *Delegation, _ error) {
 		return nil, nil
 	case err != nil:
 		return nil, err
-	case len(data) < checksumSize || signing.Hash(data) != signing.Sum(data[checksumSize:]) || json.Unmarshal(data[checksumSize:], &d) != nil:
+	case len(data) < checksumSize || signing.Hash(data) != signing.Sum(data[checksumSize:]) || json.Unmarshal(data[checksumSize:], &stored) != nil:
 		return nil, fmt.Errorf("the file %s is damaged", FileName)
+	case stored == nil:
+		return nil, nil
 	}
-	return d, nil
+	stored.EarlierLosses = stored.Losses
+	return &stored.Delegation, nil
 }

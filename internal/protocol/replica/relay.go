@@ -67,4 +67,9 @@ func (r *Replica) submitApprovedChange() {
 }
 
 // GetDirectoryState is that of the signer.
-func (r *Replica) GetDirectoryState() signer.DirectoryState { return r.signer.GetDirectoryState() }
+func (r *Replica) GetDirectoryState(earlierLosses []signer.Loss) signer.DirectoryState {
+	return r.signer.GetDirectoryState(earlierLosses)
+}
+
+// ListLosses is that of the signer.
+func (r *Replica) ListLosses() []signer.Loss { return r.signer.ListLosses() }

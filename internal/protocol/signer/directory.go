@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 )
 
@@ -16,10 +18,17 @@ const (
 	DirectoryOutdated
 )
 
-// GetDirectoryState tells the driver whether it may act on stored decisions of the operator, which a later process may have reversed.
-func (s *Signer) GetDirectoryState() DirectoryState {
+// Loss is evidence that the data directory lacks state of its key.
+type Loss string
+
+// unidentifiedLoss cannot be told from an earlier loss of the same kind, so ListLosses omits it.
+const unidentifiedLoss Loss = "unidentified"
+
+// GetDirectoryState tells the driver whether it may act on a stored decision of the operator, which a later process may have reversed.
+// earlierLosses is the result of ListLosses at the time of that decision.
+func (s *Signer) GetDirectoryState(earlierLosses []Loss) DirectoryState {
 	switch s.checkDirectory(); {
-	case s.wasDirectoryOutdated:
+	case slices.ContainsFunc(s.losses, func(loss Loss) bool { return !slices.Contains(earlierLosses, loss) }):
 		return DirectoryOutdated
 	case s.GetPermission() == PermitHeader:
 		return DirectoryConfirmed
@@ -27,8 +36,35 @@ func (s *Signer) GetDirectoryState() DirectoryState {
 	return DirectoryUnconfirmed
 }
 
+// ListLosses returns the losses for which the key abstains at present.
+func (s *Signer) ListLosses() (losses []Loss) {
+	if s.record.Cause != "" {
+		losses = append(losses, Loss(s.record.Cause))
+	}
+	if session, isLacking := s.findLackingSession(); isLacking && session != 0 {
+		losses = append(losses, Loss(fmt.Sprintf("session %d", session)))
+	}
+	return losses
+}
+
+func (s *Signer) findLackingSession() (session certificate.Session, isLacking bool) {
+	if !s.role.IsMember || s.history != catchup.StateCurrent && s.history != catchup.StateOverdue {
+		return 0, false
+	}
+	session = s.head.Sessions.Get(s.role.Self)
+	return session, !slices.Contains(s.record.Sessions, session)
+}
+
 // checkDirectory must run before a handover clears the evidence from the record.
 func (s *Signer) checkDirectory() {
-	lacksSession := (s.history == catchup.StateCurrent || s.history == catchup.StateOverdue) && s.role.IsMember && !slices.Contains(s.record.Sessions, s.head.Sessions.Get(s.role.Self))
-	s.wasDirectoryOutdated = s.wasDirectoryOutdated || lacksSession || s.record.Cause != ""
+	losses := s.ListLosses()
+	// Any number of processes can have signed under session 0.
+	if session, isLacking := s.findLackingSession(); isLacking && session == 0 || s.options.Recovery == RecoveryRestored {
+		losses = append(losses, unidentifiedLoss)
+	}
+	for _, loss := range losses {
+		if !slices.Contains(s.losses, loss) {
+			s.losses = append(s.losses, loss)
+		}
+	}
 }

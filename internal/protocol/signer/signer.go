@@ -94,7 +94,8 @@ type Machine interface {
 	CloseRound()
 	AdoptsOwnEvents(round uint64) bool
 	GetPermission() Permission
-	GetDirectoryState() DirectoryState
+	GetDirectoryState(earlierLosses []Loss) DirectoryState
+	ListLosses() []Loss
 	MaySignModel(session certificate.Session) bool
 	GetOwnHeader() *certificate.Header
 	GetRefusal() Refusal
@@ -126,8 +127,8 @@ type Signer struct {
 	// isFirstStart says that the directory comes from init, and that no process with the key is known to have registered.
 	isFirstStart    bool
 	isRecordChanged bool
-	// wasDirectoryOutdated outlasts the abstention.
-	wasDirectoryOutdated bool
+	// losses outlast the abstention.
+	losses []Loss
 
 	now       time.Duration
 	isChanged bool
