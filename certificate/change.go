@@ -28,10 +28,15 @@ func (c Change) Digest(networkID signing.Hash) signing.Hash { return c.Message(n
 // Rank orders the approved changes of config, of which a round agrees on the lowest. One that ends all proposals follows the others.
 func (c Change) Rank(config *genesis.Config) string {
 	digest, class := c.Digest(config.NetworkID), "0"
-	if next, err := config.Preview(c.Amendment); err == nil && config.Settings.Has(genesis.RuleEndIsLast) && next.EndsAllProposals() {
+	if next, err := config.Preview(c.Amendment); err == nil && IsRankedLast(config, next) {
 		class = "1"
 	}
 	return class + string(digest[:])
+}
+
+// IsRankedLast reports whether the change that makes next of config follows the other approved changes.
+func IsRankedLast(config, next *genesis.Config) bool {
+	return config.Settings.Has(genesis.RuleEndIsLast) && next.EndsAllProposals()
 }
 
 // CheckAmendment is genesis.Config.CheckProposal for c.

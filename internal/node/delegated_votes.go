@@ -133,19 +133,25 @@ func (f *delegateFollower) followDelegate() {
 	if current != f.previous || config != f.previousConfig {
 		f.uncovered, f.previous, f.previousConfig = map[signing.Hash]bool{}, current, config
 	}
-	for _, change := range n.proposals.ListUnanswered(current.Delegate, self) {
+	// A call signs one approval, so that the next call sees its quorum. With this order, all delegators complete the same proposal.
+	unanswered := n.proposals.ListUnanswered(current.Delegate, self)
+	slices.SortStableFunc(unanswered, func(a, b certificate.Change) int { return len(b.Approvals.Signatures) - len(a.Approvals.Signatures) })
+	for _, change := range unanswered {
 		digest := change.Digest(config.NetworkID)
 		if f.uncovered[digest] = f.uncovered[digest] || !n.isRoutine(current, config, change.Amendment); !f.uncovered[digest] {
 			n.approveForDelegate(change, current, config)
+			return
 		}
 	}
 }
 
 // isRoutine reports whether current covers amendment, and every pending proposal that amendment would end.
+// The same holds for a proposal whose values amendment overwrites, but only if the node has approved it, or one faulty node could block the delegate.
 func (n *Node) isRoutine(current *delegation.Delegation, config *genesis.Config, amendment string) bool {
 	next, err := config.Preview(amendment)
 	return err == nil && current.Covers(config, amendment) && n.checkUnbans(amendment) == nil && !slices.ContainsFunc(n.GetProposals(), func(other certificate.Change) bool {
-		return proposals.FindConflict(next, other) != nil && !current.Covers(config, other.Amendment)
+		isAffected := proposals.FindConflict(next, other) != nil || n.hasApproved(other) && proposals.DependsOnOrder(config, amendment, other.Amendment)
+		return isAffected && !current.Covers(config, other.Amendment)
 	})
 }
 

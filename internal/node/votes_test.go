@@ -249,3 +249,43 @@ func TestProposalsWithOneTextUnderTwoConfigsShareAQuorum(t *testing.T) {
 		w.WaitUntil("the change is in force", func() bool { return late.GetConfig().Settings.BanRounds == 7 && len(late.GetProposals()) == 0 })
 	})
 }
+
+// See journal/bugs/bug-delegate-combines-proposals.md.
+func TestDelegatorsApproveOneProposalAtATime(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		for index := range w.Labs {
+			nodetest.Must(w.Labs[0].Propose(w.Context, fmt.Sprintf("set_member = [{participant = %d, capacity_mbit = 999}]", index)))
+		}
+		time.Sleep(4 * time.Second)
+		delegateTo(w, 0, delegation.Timing, w.Labs[1:3]...)
+		time.Sleep(6 * time.Second)
+		agreed := slices.DeleteFunc(w.Labs[3].GetProposals(), func(change certificate.Change) bool { return change.Verify(w.Config) != nil })
+		if len(agreed) != 1 {
+			t.Fatalf("%d proposals have a quorum, expected 1", len(agreed))
+		}
+		for round := uint64(2); len(w.Labs[3].GetProposals()) > 0; round++ {
+			if round > 12 {
+				t.Fatalf("%d proposals are pending in round %d, expected none", len(w.Labs[3].GetProposals()), round)
+			}
+			w.RunRound(round)
+			time.Sleep(4 * time.Second)
+		}
+	})
+}
+
+// See journal/bugs/bug-delegate-combines-proposals.md.
+func TestDelegatorDoesNotOverwriteAProposalThatItHasApproved(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		delegate, approver, other := w.Labs[0], w.Labs[1], w.Labs[2]
+		delegateTo(w, 0, delegation.Timing, approver, other)
+		proposeAndSpread(w, "settings = {straggler_timeout = '10m', link_mbit = 7.0}", approver)
+		change := proposeAndSpread(w, "settings.straggler_timeout = '6s'", delegate)
+		if hasApproval(w, approver, change) || !hasApproval(w, other, change) {
+			t.Errorf("the proposals are %v, expected an approval of the last one by lab 2 and none by lab 1", other.GetProposals())
+		}
+	})
+}

@@ -32,15 +32,12 @@ func (p *Pool) SetConfig(config *genesis.Config) (expired []Expired) {
 		return nil
 	}
 	p.config, p.proposals, p.sponsorCounts = config, map[signing.Hash]*proposal{}, map[sponsor]int{}
-	isVoid := func(approval certificate.Signature) bool {
-		return !config.IsFull(approval.Signer) || config.Members[approval.Signer].PublicKey != previous.Members[approval.Signer].PublicKey
-	}
 	// If a sponsor's limit ends some, they are those with the fewest approvals.
 	slices.SortStableFunc(earlier, func(a, b *proposal) int { return cmp.Compare(len(b.signers), len(a.signers)) })
 	for _, known := range earlier {
 		change := known.copyChange()
 		err := change.CheckAmendment(config)
-		if change.Approvals.Signatures = slices.DeleteFunc(change.Approvals.Signatures, isVoid); err == nil {
+		if change.Approvals.Signatures = listValidApprovals(previous, config, change); err == nil {
 			if err = p.mergeApprovals(change); err != nil {
 				err = &genesis.ConflictError{Round: config.FirstRound, Reason: "has left it without a sponsor: " + err.Error()}
 			}
@@ -50,6 +47,13 @@ func (p *Pool) SetConfig(config *genesis.Config) (expired []Expired) {
 		}
 	}
 	return expired
+}
+
+// listValidApprovals returns the approvals of change under previous whose keys are those of full nodes of next.
+func listValidApprovals(previous, next *genesis.Config, change certificate.Change) []certificate.Signature {
+	return slices.DeleteFunc(slices.Clone(change.Approvals.Signatures), func(approval certificate.Signature) bool {
+		return !next.IsFull(approval.Signer) || next.Members[approval.Signer].PublicKey != previous.Members[approval.Signer].PublicKey
+	})
 }
 
 // recordExpiry does nothing unless cause is a genesis.ConflictError. It requires p.mutex.

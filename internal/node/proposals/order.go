@@ -3,6 +3,7 @@ package proposals
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -20,7 +21,7 @@ func FindConflict(next *genesis.Config, later certificate.Change) *genesis.Confl
 	return conflict
 }
 
-// CheckAgreed returns an error if change and a proposal that has a quorum may not both take effect. A cancellation is exempt.
+// CheckAgreed returns an error if change and a proposal that has a quorum may not both take effect, or overwrite each other. A cancellation is exempt.
 func (p *Pool) CheckAgreed(change certificate.Change) error {
 	config, agreed := p.getConfig(), p.ListAgreed()
 	next, err := config.Preview(change.Amendment)
@@ -38,10 +39,49 @@ func (p *Pool) CheckAgreed(change certificate.Change) error {
 		if conflict := FindConflict(otherNext, change); conflict != nil {
 			return fmt.Errorf("proposal %s has its quorum, and would end this one: it %s; propose this one again once that has taken effect", digest, conflict.Reason)
 		}
-		// A change that ends all proposals waits for the others.
-		if conflict := FindConflict(next, other); conflict != nil && !next.EndsAllProposals() {
+		if certificate.IsRankedLast(config, next) {
+			if err := checkQuorumSurvives(config, other, agreed); err != nil {
+				return err
+			}
+		} else if conflict := FindConflict(next, other); conflict != nil {
 			return fmt.Errorf("this proposal could end proposal %s, which has its quorum: it %s; propose it again once that has taken effect", digest, conflict.Reason)
+		}
+		if DependsOnOrder(config, change.Amendment, other.Amendment) {
+			return fmt.Errorf("proposal %s has its quorum, and gives another value to something that this one sets; propose this one again once that has taken effect", digest)
 		}
 	}
 	return nil
+}
+
+// checkQuorumSurvives returns an error if change would lose its quorum if another of agreed took effect first.
+func checkQuorumSurvives(config *genesis.Config, change certificate.Change, agreed []certificate.Change) error {
+	for _, earlier := range agreed {
+		next, err := config.Preview(earlier.Amendment)
+		if err != nil || change.CheckAmendment(next) != nil {
+			continue
+		}
+		if len(listValidApprovals(config, next, change)) < next.Quorum() {
+			return fmt.Errorf("this proposal could end proposal %s, which has its quorum, but loses it if proposal %s takes effect first; propose this one again once both have taken effect",
+				change.Digest(config.NetworkID), earlier.Digest(config.NetworkID))
+		}
+	}
+	return nil
+}
+
+// DependsOnOrder reports whether two amendments of config can both take effect, and the later one overwrites a value of the earlier one.
+// The participant numbers of added members do not count.
+func DependsOnOrder(config *genesis.Config, first, second string) bool {
+	previewBoth := func(earlier, later string) (final *genesis.Config) {
+		if next, err := config.Preview(earlier); err == nil && !next.EndsAllProposals() {
+			final, _ = next.Preview(later)
+		}
+		return final
+	}
+	forward, backward := previewBoth(first, second), previewBoth(second, first)
+	if forward == nil || backward == nil {
+		return false
+	}
+	memberCount := len(config.Members)
+	return forward.Settings != backward.Settings || !reflect.DeepEqual(forward.Members[:memberCount], backward.Members[:memberCount]) ||
+		forward.RecipeChange != nil && backward.RecipeChange != nil && *forward.RecipeChange != *backward.RecipeChange
 }
