@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** The end waits only for proposals that have a quorum, and `CheckAgreed` did not count approvals under the other approved changes.
 
-**Fix.** A node refuses to approve the end while one approved change can cost another its quorum. The check is pairwise.
-Once the key is replaced, the rollback is an ordinary pending proposal with too few approvals, which the end does not wait for.
+**Fix.** A node refuses to approve the end while one approved change can cost another its quorum, and afterwards until that one is approved again or cancelled.
 
-**Test.** `TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange`.
+**Cost.** The first check is pairwise. A node that restarts forgets that a proposal has lost its quorum.
+
+**Test.** `TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange` and `TestEndIsRefusedWhileAProposalHasLostItsQuorum`.

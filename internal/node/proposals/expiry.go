@@ -40,6 +40,8 @@ func (p *Pool) SetConfig(config *genesis.Config) (expired []Expired) {
 		if change.Approvals.Signatures = listValidApprovals(previous, config, change); err == nil {
 			if err = p.mergeApprovals(change); err != nil {
 				err = &genesis.ConflictError{Round: config.FirstRound, Reason: "has left it without a sponsor: " + err.Error()}
+			} else {
+				p.proposals[change.Digest(config.NetworkID)].hadQuorum = known.hadQuorum || len(known.signers) >= previous.Quorum()
 			}
 		}
 		if entry, isExpired := p.recordExpiry(known.change, err); isExpired {

@@ -30,6 +30,11 @@ func (p *Pool) CheckAgreed(change certificate.Change) error {
 	if err != nil || genesis.DecodeTOML([]byte(change.Amendment), &amendment) != nil || slices.ContainsFunc(agreed, isSameText) {
 		return nil // Add reports an invalid amendment.
 	}
+	for _, other := range p.selectChanges(func(known *proposal) bool { return known.hadQuorum && len(known.signers) < p.config.Quorum() }) {
+		if digest := other.Digest(config.NetworkID); next.EndsAllProposals() && !isSameText(other) && !slices.Contains(amendment.Cancel, digest) {
+			return fmt.Errorf("this proposal would end proposal %s, which has lost its quorum by a change of the full nodes; approve or cancel that one first", digest)
+		}
+	}
 	for _, other := range agreed {
 		digest := other.Digest(config.NetworkID)
 		otherNext, err := config.Preview(other.Amendment)

@@ -11,6 +11,49 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
+func addApprovals(t *testing.T, pool *Pool, network testnetwork.Network, amendment string, signers ...genesis.Participant) certificate.Change {
+	change := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: amendment}
+	for _, signer := range signers {
+		signature := network.Keys[signer].Sign(change.Message(network.Config.NetworkID))
+		change.Approvals.Signatures = append(change.Approvals.Signatures, certificate.Signature{Signer: signer, Signature: signature})
+	}
+	if err := pool.Add(change); err != nil {
+		t.Fatal(err)
+	}
+	return change
+}
+
+func TestEndIsRefusedWhileAProposalHasLostItsQuorum(t *testing.T) {
+	const end, amendment = "settings.state = 'ended'\n", "settings.ban_rounds = 7"
+	network := testnetwork.New(4, 4)
+	config := network.Config
+	pool, _ := Load(memoryfs.New(), config)
+	digest := addApprovals(t, pool, network, amendment, 0, 1, 2).Digest(config.NetworkID)
+	addApprovals(t, pool, network, "settings.outer_rate = 0.5", 0, 1)
+	for _, change := range []string{fmt.Sprintf("replace_key = [{participant = 2, public_key = %q}]", testnetwork.NewKey(30).Public()), "settings.link_mbit = 7.0"} {
+		var err error
+		if config, err = config.Preview(change); err != nil {
+			t.Fatal(err)
+		}
+		pool.SetConfig(config)
+	}
+	checkText := func(text string) error {
+		return pool.CheckAgreed(certificate.Change{ConfigDigest: config.Digest, Amendment: text})
+	}
+	if err := checkText(end); !strings.Contains(fmt.Sprint(err), digest.String()) {
+		t.Errorf("error is %v, expected one that names proposal %s", err, digest)
+	}
+	for _, text := range []string{end + fmt.Sprintf("cancel = ['%s']", digest), "settings.state = 'paused'"} {
+		if err := checkText(text); err != nil {
+			t.Errorf("%q is refused: %v", text, err)
+		}
+	}
+	addApprovals(t, pool, network, amendment, 3)
+	if err := checkText(end); err != nil {
+		t.Errorf("the end is refused although the proposal has its quorum again: %v", err)
+	}
+}
+
 func TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange(t *testing.T) {
 	const end, rate = "settings.state = 'ended'", "settings.outer_rate = 0.9\n"
 	rollback := fmt.Sprintf("rollback = {round = 0, model_hash = '%064d'}", 1)
@@ -50,14 +93,7 @@ func TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange(t *testing.T) {
 			config := network.Config
 			pool, _ := Load(memoryfs.New(), config)
 			for _, amendment := range test.agreed {
-				change := certificate.Change{ConfigDigest: config.Digest, Amendment: amendment}
-				for signer := range genesis.Participant(3) {
-					signature := network.Keys[signer].Sign(change.Message(config.NetworkID))
-					change.Approvals.Signatures = append(change.Approvals.Signatures, certificate.Signature{Signer: signer, Signature: signature})
-				}
-				if err := pool.Add(change); err != nil {
-					t.Fatal(err)
-				}
+				addApprovals(t, pool, network, amendment, 0, 1, 2)
 			}
 			if _, err := config.Preview(test.proposal); err != nil {
 				t.Fatal(err)

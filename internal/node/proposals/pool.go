@@ -48,6 +48,8 @@ type proposal struct {
 	signers map[genesis.Participant]bool
 	// takenCount is the number of approvals that TakeNewApprovals has returned.
 	takenCount int
+	// hadQuorum is whether the proposal had a quorum under an earlier configuration. It is not stored.
+	hadQuorum bool
 }
 
 // Load returns the pool that Save wrote, without the proposals that cannot amend config.
