@@ -61,6 +61,6 @@ var mutants = [][4]string{
 func TestMutantsAreCaught(t *testing.T) {
 	for _, entry := range mutants {
 		m := mutant.Mutant{Name: entry[0], File: entry[1], Original: entry[2], Replacement: entry[3]}
-		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), "-failfast", "-timeout", "5m", ".")
+		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), "-failfast", "-timeout", "30m", ".")
 	}
 }

@@ -424,3 +424,27 @@ func TestOnSaturatedCPUsOnlyAHolderWithoutProgressLags(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsToASilentHolderExpireBeforeATimeoutThatLatencyHasRaised(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		f, holder := newHolder(t)
+		other, labs, timeout := f.getPeerAt(13), f.listLightLabs(20), f.timing.ChunkTimeout()
+		f.connect(other)
+		f.addHeaders(labs...)
+		for _, lab := range labs[1:] {
+			f.announce(holder, 0x4000, lab)
+			f.advance(timeout * 9 / 10)
+			f.deliver(holder, 1)
+		}
+		f.announce(holder, 0x4000, labs[0])
+		for range 12 {
+			f.advance(timeout / 10)
+			if f.announce(other, 1, labs[0]); !isSilent {
+				f.announce(holder, 1, labs[0])
+			}
+		}
+		if hasFailed := f.findPeer(holder).asHolder.state == sourceFailed; hasFailed != isSilent {
+			t.Errorf("isSilent is %t, and hasFailed is %t with a timeout of %v", isSilent, hasFailed, f.downloads.holderRequests.GetTimeout())
+		}
+	}
+}

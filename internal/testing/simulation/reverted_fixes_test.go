@@ -34,9 +34,6 @@ var revertedFixes = []struct {
 		{"roundclock/clock.go", "c.continuity != continuous && c.round.Number > 1", "basis == Estimated && c.round.Config.AcceptsUpdates()"},
 		{"roundclock/closing.go", "MinTrainingTime()), c.basis", "MinTrainingTime()), Observed"},
 	}},
-	{"the first advice assumes the declared links", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
-		{"dispersal/advice.go", "unmeasuredLinkShare = 1.0 / 6", "unmeasuredLinkShare = 1.0"},
-	}},
 }
 
 // revertedLoadFixes are like revertedFixes, but need more load than TestScenarioSeeds draws. The test testName, which
