@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -214,6 +215,22 @@ func newRestartTest(t *testing.T) (*keyCheckTest, *Record) {
 
 func TestLightNodeThatHasPublishedInTheOpenRoundWaitsForNoFaultyFullNode(t *testing.T) {
 	k, record := newRestartTest(t)
+	k.requirePromptDial(t, record)
+}
+
+// See journal/bugs/bug-second-start-in-a-round-waits.md.
+func TestLightNodeThatStartsAgainInTheRoundOfItsRegistrationWaitsForNoFaultyFullNode(t *testing.T) {
+	knownbug.ExpectFailure(t, "error <nil>, dial time", func(t *testing.T) {
+		k, record := newRestartTest(t)
+		record.Sessions, record.Generation = append(record.Sessions, 7), 1
+		for _, peer := range k.peers {
+			peer.serveRegistration(certificate.Registration{Participant: k.role.Self, Round: 5, Generation: 1, Session: 7})
+		}
+		k.requirePromptDial(t, record)
+	})
+}
+
+func (k *keyCheckTest) requirePromptDial(t *testing.T, record *Record) {
 	k.frozenPeers, k.pendingPeers = []genesis.Participant{3}, []genesis.Participant{0, 6}
 	second, dialTime, err := k.runSecondProcess(record)
 	if err != nil || dialTime >= second.timing.RequestTimeout || second.registration.confirmedRound == 0 {
