@@ -4,7 +4,8 @@ The sample of a round is drawn after its updates are fixed. So each rank keeps i
 as scaled float8 in host memory, until the first step on that fragment's next base. Only the sampled values reach rank 0.
 """
 
-from collections.abc import Sequence
+import threading
+from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple, TypeVar
 
@@ -43,8 +44,14 @@ class Scorer:
 
     def __init__(self, client: Client, fragments: Sequence[Fragment]) -> None:
         self._client, self._fragments = client, fragments
-        self._sample: Future[_Sample] | None = None
+        self._sample: Future[_Sample | None] | None = None
         self._scores: dict[int, Future[str]] = {}  # by round
+        self._conversion_lock, self._is_stopped = threading.Lock(), False
+
+    def stop(self) -> None:
+        """Wait until no request thread calls PyTorch, which would abort the interpreter's exit. No sample follows."""
+        with self._conversion_lock:
+            self._is_stopped = True
 
     def request_sample(self, round_number: int) -> None:
         """Round 0 has no sample."""
@@ -63,9 +70,14 @@ class Scorer:
         """Return the scores of the updates of a round, or "". Any thread may call it."""
         return ((scores := self._scores.get(round_number)) and _get_result(scores)) or ""
 
-    def _fetch_sample(self, round_number: int) -> _Sample:
+    def _fetch_sample(self, round_number: int) -> _Sample | None:
+        ranges_by_name = self._client.get_sample(round_number)
+        with self._conversion_lock:
+            return None if self._is_stopped else self._convert_sample(round_number, ranges_by_name)
+
+    def _convert_sample(self, round_number: int, ranges_by_name: Mapping[str, Sequence[Sequence[int]]]) -> _Sample:
         fragment, selections, value_count = self._fragments[round_number % len(self._fragments)], [], 0
-        for name, ranges in self._client.get_sample(round_number).items():
+        for name, ranges in ranges_by_name.items():
             indexes = torch.cat([torch.arange(start, end, device="cpu") for start, end in ranges])
             for part in fragment.sources[name].parts:
                 module_indexes = part.convert_indexes(indexes + fragment.blocks[name][0].elements.start)

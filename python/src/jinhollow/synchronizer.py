@@ -78,6 +78,7 @@ class Synchronizer:
     def stop(self, timeout: float = 5) -> None:
         """Stop the thread after its request in flight, without waiting for a node that does not answer."""
         running_threads.pop(self.stop, None)
+        self._scorer.stop()
         if not self._waiter.stopped.is_set():
             self._waiter.stopped.set()
             deadline = time.monotonic() + timeout
