@@ -73,7 +73,7 @@ An independent check and a reading found three wrong answers. Each test failed b
 | Wrong answer | Cause | Fix | Test |
 |---|---|---|---|
 | 202 up to any time after the round had closed | The least training time counted from the node's own download of the model, so honest deadlines could differ by any amount | It counts from the model certificate. Its signers hold the model, so that was the network's deadline already | `TestLateModelConfirmsNoUpdateAfterTheDeadlineOfItsSigners` |
-| A first deadline 2.7 to 3.3 s late | The node took the decision, or a closing that it read after an outage, for the closing | It queries a quorum before it is current | `TestCurrentNodeNeverReportsALateDeadline` |
+| A first deadline 2.7 to 3.3 s late | The node took the decision, or a closing that it read after an outage, for the closing | It queries a quorum before it is current; since the [deadline query](deadline-query.md) it advises an earlier time instead | `TestCurrentNodeNeverGivesLateAdvice` |
 | `current` in phase `catching_up` | A node may be one model behind, which was meant for a round in which it takes part | Never current in that phase | `TestNodeThatFetchesTheModelOfARoundThatItNeverOpenedIsNotCurrent` |
 
 The reports named an abstaining light node. The test showed the same for any node that is cut off for 6 s at the closing, or starts after an early one. So the rule

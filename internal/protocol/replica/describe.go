@@ -67,6 +67,17 @@ func (r *Replica) getClockLead(lead time.Duration) time.Duration {
 	return uncertainty
 }
 
+// awaitsClockAfterDiskFailure reports whether the deadline may be late by the whole duration of a disk failure, which getClockLead
+// does not cover. The failure has delayed the certificate from which the deadline derives, and no sample has corrected that yet.
+func (r *Replica) awaitsClockAfterDiskFailure() bool {
+	clock := r.catchUp.GetClock()
+	if recoveredAt, isSet := r.diskRecoveredAt.Get(); !isSet || clock == nil || r.now >= recoveredAt+r.timing.CallTimeout {
+		return false
+	}
+	_, isKnown := clock.GetUncertainty(r.now)
+	return !isKnown
+}
+
 func (r *Replica) describeSigning(snapshot *Snapshot) {
 	status, refusal := &snapshot.status, r.signer.GetRefusal()
 	status.Published = r.signer.GetOwnHeader() != nil || r.publishedRound == status.Round
@@ -89,7 +100,8 @@ func (r *Replica) describeFreshness(snapshot *Snapshot) {
 	status := &snapshot.status
 	snapshot.expiryTime, snapshot.ConfirmationTime = r.catchUp.GetExpiryTime(), r.catchUp.GetConfirmationTime()
 	snapshot.IsRemovalConfirmed, snapshot.confirmedAt = r.catchUp.IsRemovalConfirmed(), r.catchUp.GetLastAgreementTime()
-	status.IsCurrent = r.model != nil && r.diskFailure == nil && status.Phase != PhaseCatchingUp && r.catchUp.IsCurrent(r.model.Round)
+	status.IsCurrent = r.model != nil && r.diskFailure == nil && status.Phase != PhaseCatchingUp && r.catchUp.IsCurrent(r.model.Round) &&
+		!r.awaitsClockAfterDiskFailure()
 	if !status.IsCurrent && status.Phase != PhaseStalled && status.Phase != PhaseCatchingUp {
 		if status.Phase != PhaseWaitingForQuorum || !snapshot.IsAboutToSign {
 			status.Phase = PhaseCatchingUp

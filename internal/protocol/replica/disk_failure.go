@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 // HandleDiskFailure stops all signing. After a failed write or fsync the contents of the file are unknown, so the next
@@ -37,6 +39,6 @@ func (r *Replica) retryDisk() {
 	if !r.handleNewDecisions() {
 		return
 	}
-	r.diskFailure = nil
+	r.diskFailure, r.diskRecoveredAt = nil, machine.At(r.now)
 	r.logger.Info("the disk accepts writes again")
 }

@@ -119,6 +119,7 @@ type Replica struct {
 	forkers         forkers
 	blobAdmission   BlobAdmission
 	diskFailure     error
+	diskRecoveredAt machine.Deadline
 	// layoutError is why the archive could not supply the holders of the next round. The next maintenance tries again.
 	layoutError error
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
