@@ -201,10 +201,6 @@ func (j *stripeJob) computeHarms(bounds [codec.ScoreKindCount]scoreBounds) []int
 		if kind == codec.Effect && (lowTypical < minJudgedEffect || slices.Max(j.weights) > j.faultyWeight) {
 			continue
 		}
-		// With about two thirds of the weight, one lab's noisy measurement is the high bound too.
-		if 2*slices.Max(j.weights) >= j.acceptedWeight+j.faultyWeight {
-			continue
-		}
 		tolerance := maxTolerance - (maxTolerance-minTolerance)*min(max(lowTypical, 0), unitScore)/unitScore
 		for participant := range harms {
 			excess := min(scores.high.computeShortfall(participant, lowTypical)-tolerance, unitScore)

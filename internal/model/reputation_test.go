@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
@@ -374,8 +375,13 @@ func TestFaultyLabsWithValuesNearZeroDoNotSetTheTypicalMagnitude(t *testing.T) {
 	}
 }
 
-// Only lab 0 measures a negative response of the last lab.
+// See journal/bugs/bug-heavy-lab-costs-light-labs-credit.md.
 func TestResponseThatOneHeavyLabMeasuresCostsNoCredit(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected no harm", checkResponseOfOneHeavyLab)
+}
+
+// Only lab 0 measures a negative response of the last lab.
+func checkResponseOfOneHeavyLab(t *testing.T) {
 	const labCount = 6
 	n, typical := newScoredNetwork(labCount, 640, 1), ratios{1, 1, 1, -0.4}
 	n.rules.Roster[0] = 10

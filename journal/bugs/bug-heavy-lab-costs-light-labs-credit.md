@@ -1,6 +1,6 @@
 # Light labs lose credit beside a heavy one
 
-Status: fixed
+Status: open
 
 **Found by** a model-run tester, on real nodes.
 
@@ -10,8 +10,10 @@ Status: fixed
 
 **Fix.** Effects add no harm while a lab with over a third of the weight takes part. An unscored lab counts in the mean with the typical effect. The hidden opposition, which also rested on one cosine to the heavy lab, has a larger tolerance there. [Honest credit](../honest-credit.md#effects) has the figures.
 
-A second tester still found up to 7 of 80 rounds unpaid beside a lab with two thirds of the weight or more, whose one measurement of the response was every bound. The response now adds no harm there either. The three runs that had failed lose nothing.
+A second tester still found up to 7 of 80 rounds unpaid beside a lab with two thirds of the weight or more, whose one measurement of the response was every bound. That is still open.
+Ignoring the response there saved all three runs, and was undone: a third tester then got a plain sign flip paid in 40 of 40 rounds at full reputation, in three of three networks.
+The honest labs' responses reach -1.3 for several rounds, so no threshold separates them from a flip.
 
-**Tests.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation` and `TestResponseThatOneHeavyLabMeasuresCostsNoCredit`.
+**Tests.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation` passes, and `TestResponseThatOneHeavyLabMeasuresCostsNoCredit` is expected to fail.
 
-**Cost.** Beside such a lab, poison that only the effect shows loses reputation, but no credit. Beside one with about two thirds of the weight only anomalies stop the credit, so a flip with a forged signature is paid.
+**Cost.** Beside such a lab, poison that only the effect shows loses reputation, but no credit.

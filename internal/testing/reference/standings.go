@@ -150,14 +150,8 @@ func (m *Model) computeStandings(round Round, stripe int) (standings []Standing,
 	hasHeavyLab := slices.ContainsFunc(round.Updates, func(update Update) bool { return int64(round.Weights[update.Participant]) > round.getFaultyWeight() })
 	factors, anomalies := round.computeFactors(stripe), decodeScores(round.combineScores(stripe, 3, getLowRank))
 	fragmentCount := int64(round.Settings.GetFragmentCount())
-	var acceptedWeight, maxWeight int64
-	for update := range round.Updates {
-		acceptedWeight, maxWeight = acceptedWeight+round.getWeight(update), max(maxWeight, round.getWeight(update))
-	}
 	for participant, excess := range responseExcesses {
-		if 2*maxWeight >= acceptedWeight+round.getFaultyWeight() {
-			excess = -154
-		} else if typicalEffect >= 128 && !hasHeavyLab {
+		if typicalEffect >= 128 && !hasHeavyLab {
 			excess = max(excess, effectExcesses[participant])
 		}
 		switch anomaly, hasAnomaly := anomalies[participant]; {
