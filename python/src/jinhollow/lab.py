@@ -183,7 +183,7 @@ class Lab:
         self._load: Load | None = None  # until it is complete
         self._state, self._activity = _State.OPEN, _Activity.NONE
         self._has_dropped_last_steps, self._late_step_count, self._is_exiting = False, 0, False
-        self._lock = WeightLock(self._control)
+        self._lock, self._is_mid_iteration = WeightLock(self._control), False
         self._publisher: Publisher | None = None
         watcher.add_owner(self._is_publishing)
         try:
@@ -369,12 +369,13 @@ class Lab:
         return self._publisher.is_signalled if self._publisher else watcher.poll_signal()
 
     def _is_publishing(self) -> bool:
-        return bool(self._publisher and self._publisher.is_running)
+        return bool(self._publisher and self._publisher.is_running and not self._publisher.awaits_restore)
 
     def _acquire_for_close(self) -> bool:
         """Report whether all ranks have called close(). After SIGTERM, it needs no other rank."""
         try:
-            self._lock.acquire(Holder.CLIENT, self._start_timeout(math.inf))
+            if not self._lock.acquire_for_close(self._start_timeout(math.inf)):
+                return False
         except RuntimeError:  # A rank has exited.
             if not self._is_signalled():
                 raise
@@ -400,6 +401,12 @@ class Lab:
 
     def _begin_closure(self) -> None:
         if self._activity == _Activity.STEP:  # Lightning's has the forward and the backward pass.
+            self._release_after_step()
+
+    def _release_after_step(self) -> None:
+        if self._is_mid_iteration:  # A snapshot would have the steps of only some optimizers.
+            self._lock.hold_until_next_step()
+        else:
             self._lock.release()
 
     def _record_gradients(self) -> None:
@@ -411,7 +418,7 @@ class Lab:
     def _end_step(self, step_count: int | None) -> None:
         if self._activity == _Activity.RUN_STEP:
             return
-        self._has_loaded_certified_weights = False
+        self._has_loaded_certified_weights = self._is_mid_iteration = False
         try:
             if self._state == _State.OPEN:
                 self._exchange.end_step(step_count)
@@ -422,8 +429,9 @@ class Lab:
             self._activity = _Activity.NONE
             if step_count is not None:
                 self._end_iteration()
+            self._is_mid_iteration = step_count is None and self._state == _State.OPEN
         finally:
-            self._lock.release()
+            self._release_after_step()
 
     def _drop_late_steps(self, step_count: int) -> None:
         if self._leader and not self._late_step_count:
@@ -442,6 +450,8 @@ class Lab:
             if self._state != _State.OPEN and watcher.has_default_action:
                 watcher.remove_owner(self._is_publishing)
                 exit_process()
+            if self._state == _State.TERMINATED:
+                watcher.resume_interruption()
 
     def _run_actions(self) -> None:
         action = Action.WAIT

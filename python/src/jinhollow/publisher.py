@@ -45,6 +45,8 @@ class Publisher:
         self._compute_report = compute_report
         self._timeout = _REQUIRED_RANK_SECONDS if exchange.transfers.is_relayed else _OPTIONAL_RANK_SECONDS
         self._start_time = self._stop_time = self.end_time = math.inf
+        self.awaits_restore = False
+        """Whether the loop has swapped other weights into the model. An exception may make it restore its own."""
         self._wakeup = threading.Event()
         running_threads[self.stop] = None
         threading.Thread(target=self._run, name="jinhollow-publisher", daemon=True).start()
@@ -164,6 +166,7 @@ class Publisher:
                     self._lock.is_changing,
                 ]
             )
+            self.awaits_restore = bool(is_changed)
             if not must_wait:
                 if is_changing and self._leader:
                     logger.warning("a step has not ended within %g s; publishing the weights as they are", seconds)

@@ -20,6 +20,8 @@ class Holder(enum.Enum):
     NONE = enum.auto()
     OPTIMIZER = enum.auto()
     """It may hang, or raise without a release."""
+    ITERATION = enum.auto()
+    """The loop between the steps of two optimizers. It may never reach the second."""
     CLIENT = enum.auto()
 
 
@@ -45,21 +47,44 @@ class WeightLock:
         """Whether a step or an edit has begun and not ended."""
         return self._holder == Holder.OPTIMIZER or self._edit_count > 0
 
-    def acquire(self, holder: Holder, is_expired: Callable[[], bool] | None = None) -> None:
-        """Change the holder. Unless there is one, wait for all ranks, as ControlGroup.find_maxima does."""
-        if self._holder == Holder.NONE:
-            try:
-                watcher.defer_handlers()
+    def acquire(self, holder: Holder) -> None:
+        """Change the holder. Unless a step or the client holds the lock, wait for all ranks."""
+        while not self._pass_barrier(is_closing=False):
+            pass  # As after another rank's abort(), only an exception ends the next wait.
+        self._set_holder(holder)
+
+    def acquire_for_close(self, is_expired: Callable[[], bool]) -> bool:
+        """Like acquire, until `is_expired()`. Return False without the lock if another rank steps after SIGTERM."""
+        if is_passed := self._pass_barrier(is_closing=True, is_expired=is_expired):
+            self._set_holder(Holder.CLIENT)
+        return is_passed
+
+    def _pass_barrier(self, *, is_closing: bool, is_expired: Callable[[], bool] | None = None) -> bool:
+        """Return False on every rank if only some are closing after SIGTERM. None may then change the weights."""
+        if self._holder not in (Holder.NONE, Holder.ITERATION):
+            return True
+        try:
+            watcher.defer_handlers()
+            if self._holder == Holder.NONE:
                 with self._changed:
                     self._wait_until(lambda: self._claim in (_Claim.NONE, _Claim.ENDED))
                     self._request_count += 1
-                self._control.find_maxima([0], is_expired)
-            except BaseException:
-                watcher.resume_handlers()
-                raise
+            if all(self._control.find_maxima([is_closing, not is_closing, watcher.poll_signal()], is_expired)):
+                self._holder, self._acquisition_count = Holder.NONE, self._request_count
+                return False
+        except BaseException:
+            watcher.resume_handlers()
+            raise
+        return True
+
+    def _set_holder(self, holder: Holder) -> None:
         with self._changed:
             self._wait_until(self._may_change_weights)
             self._holder, self._acquisition_count = holder, self._request_count
+
+    def hold_until_next_step(self) -> None:
+        """Instead of release, keep the lock for the remaining optimizers of an iteration."""
+        self._holder = Holder.ITERATION
 
     def release(self) -> None:
         """It may be called without the lock. A deferred handler may raise."""
@@ -68,7 +93,7 @@ class WeightLock:
 
     def abandon(self) -> None:
         """Like release, but a step that has raised still counts as changing the weights."""
-        self._holder = Holder.NONE if self._holder == Holder.CLIENT else self._holder
+        self._holder = self._holder if self._holder == Holder.OPTIMIZER else Holder.NONE
         watcher.resume_handlers()
 
     @contextmanager
@@ -99,9 +124,10 @@ class WeightLock:
         self._max_request_count = self._acquisition_count if negated_count is None else -negated_count
 
     def try_claim(self, *, is_forced: bool) -> bool:
-        """Take the reserved lock if it is free, or with `is_forced` from a step or an edit."""
+        """Take the reserved lock if it is free, or with `is_forced` from a step, an iteration or an edit."""
         with self._changed:
-            is_free = self._acquisition_count >= self._max_request_count and not self.is_changing
+            is_idle = self._holder == Holder.NONE and not self.is_changing
+            is_free = is_idle and self._acquisition_count >= self._max_request_count
             is_held = self._holder != Holder.CLIENT and (is_free or is_forced)
             self._claim = _Claim.HELD if is_held else _Claim.RESERVED
             return is_held

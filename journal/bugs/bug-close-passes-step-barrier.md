@@ -1,0 +1,15 @@
+# After SIGTERM, one rank's close() passes the barrier of another rank's step
+
+Status: fixed
+
+**Found by** a model-run tester.
+
+**Symptom.** With FSDP2, a handler that exits and `finally: lab.close()`, an update declared 5 steps and had 6 in one shard. Both ranks then hung until SIGKILL, also with DDP.
+
+**Cause.** The barrier of the weight lock did not say why a rank had come.
+
+**Fix.** It carries whether the rank is closing, and whether it has the signal. If only some ranks close after SIGTERM, none gets the lock. Those abort, which publishes, and the others wait as after any `abort()`.
+
+**Test.** `test_close_does_not_admit_step_of_other_rank` in `test_termination_snapshots.py`.
+
+**Cost.** The message has three integers instead of one. Such a `close()` makes no last load.

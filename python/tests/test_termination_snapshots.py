@@ -1,0 +1,135 @@
+"""The update that follows SIGTERM has whole iterations on every rank, whatever the loop does at the signal."""
+
+import copy
+import signal
+import sys
+import time
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+import safetensors.torch
+import torch
+from ranks import start_ranks
+from regression import INITIAL
+from support import StartNetwork
+from torch import distributed, nn
+from torch.distributed import fsdp
+
+import jinhollow
+from jinhollow.termination import EXIT_CODE
+
+LEARNING_RATE = 2**-6
+RunJob = Callable[..., list[Any]]
+
+
+class CountingClient(jinhollow.Client):
+    """Records the numbers of steps that the values of the updates have, if every gradient is 1."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.step_counts: set[int] = set()
+
+    def publish_update(self, round_number: int, update: Iterable[Any]) -> Any:
+        data = b"".join(map(bytes, update))
+        payload_hash = super().publish_update(round_number, data)
+        for values in safetensors.torch.load(data).values():
+            self.step_counts |= set((values.float() / LEARNING_RATE).round().int().flatten().tolist())
+        return payload_hash
+
+
+def run_steps(model: nn.Module, optimizers: list[torch.optim.SGD], step_count: int) -> None:
+    for _ in range(step_count):
+        for parameter in model.parameters():
+            parameter.grad = torch.ones_like(parameter)
+        for optimizer in optimizers:
+            optimizer.step()
+
+
+def create_optimizers(*modules: nn.Module) -> list[torch.optim.SGD]:
+    return [torch.optim.SGD(module.parameters(), lr=LEARNING_RATE) for module in modules]
+
+
+@pytest.fixture
+def run_job(start_network: StartNetwork, tmp_path: Path) -> RunJob:
+    def run_ranks(rank_count: int, function: Callable[..., Any], *arguments: object) -> list[Any]:
+        node = start_network(INITIAL, round_seconds=3600)[0]
+        with start_ranks(node, tmp_path, rank_count, function, *arguments) as wait_for_ranks:
+            return wait_for_ranks()
+
+    return run_ranks
+
+
+def close_while_other_rank_steps() -> set[int]:
+    distributed.init_process_group("gloo")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    model, client = copy.deepcopy(INITIAL), CountingClient() if distributed.get_rank() == 0 else None
+    fsdp.fully_shard(model, mesh=distributed.init_device_mesh("cpu", (2,)))
+    optimizers = create_optimizers(model)
+    with pytest.raises(SystemExit), closing(jinhollow.Lab(model, optimizers, client=client)):
+        run_steps(model, optimizers, 3)
+        if client:
+            time.sleep(0.5)  # Rank 1 reaches the barrier of its next step.
+            signal.raise_signal(signal.SIGTERM)
+        run_steps(model, optimizers, 1)
+    return client.step_counts if client else set()
+
+
+def test_close_does_not_admit_step_of_other_rank(run_job: RunJob) -> None:
+    assert run_job(2, close_while_other_rank_steps)[0] == {3}
+
+
+def terminate_between_optimizers(has_handler: bool) -> set[int]:
+    if has_handler:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    model, client = copy.deepcopy(INITIAL), CountingClient()
+    optimizers = create_optimizers(model[:1], model[1:])
+    with pytest.raises(SystemExit), jinhollow.Lab(model, optimizers, client=client):
+        run_steps(model, optimizers, 3)
+        optimizers[0].step()
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(0.5)  # The publisher requests the lock.
+        optimizers[1].step(lambda: time.sleep(0.1))
+    return client.step_counts
+
+
+@pytest.mark.parametrize("has_handler", [False, True])
+def test_update_has_steps_of_all_optimizers(run_job: RunJob, has_handler: bool) -> None:
+    assert run_job(1, terminate_between_optimizers, has_handler) == [{4}]
+
+
+def terminate_with_swapped_weights() -> set[int]:
+    model, client = copy.deepcopy(INITIAL), CountingClient()
+    optimizers = create_optimizers(model)
+    with pytest.raises(SystemExit), jinhollow.Lab(model, optimizers, client=client):
+        run_steps(model, optimizers, 3)
+        trained_state = copy.deepcopy(model.state_dict())
+        model.load_state_dict(INITIAL.state_dict())
+        try:
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(30)
+        finally:
+            model.load_state_dict(trained_state)
+    return client.step_counts
+
+
+def test_validation_of_average_is_interrupted_before_publication(run_job: RunJob) -> None:
+    assert run_job(1, terminate_with_swapped_weights) == [{3}]
+
+
+def terminate_with_chained_handler() -> tuple[object, set[int]]:
+    model, client = copy.deepcopy(INITIAL), CountingClient()
+    optimizers = create_optimizers(model)
+    with pytest.raises(SystemExit) as raised, jinhollow.Lab(model, optimizers, client=client):
+        previous_handler = signal.signal(signal.SIGTERM, lambda *arguments: previous_handler(*arguments))
+        run_steps(model, optimizers, 2)
+        optimizers[0].register_step_pre_hook(lambda *_: signal.raise_signal(signal.SIGTERM))
+        run_steps(model, optimizers, 1)
+        time.sleep(30)
+    return raised.value.code, client.step_counts
+
+
+def test_handler_that_calls_previous_one_ends_process(run_job: RunJob) -> None:
+    assert run_job(1, terminate_with_chained_handler) == [(EXIT_CODE, {3})]
