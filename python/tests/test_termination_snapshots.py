@@ -133,3 +133,42 @@ def terminate_with_chained_handler() -> tuple[object, set[int]]:
 
 def test_handler_that_calls_previous_one_ends_process(run_job: RunJob) -> None:
     assert run_job(1, terminate_with_chained_handler) == [(EXIT_CODE, {3})]
+
+
+def publish_slow_snapshot() -> set[int]:
+    distributed.init_process_group("gloo")
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    model = nn.parallel.DistributedDataParallel(copy.deepcopy(INITIAL))
+    optimizers, client = create_optimizers(model), CountingClient() if distributed.get_rank() == 0 else None
+    lab = jinhollow.Lab(model, optimizers, client=client)
+    run_steps(model, optimizers, 3)
+    distributed.barrier()
+    if client:
+        read_snapshot = lab._exchange.read_snapshot
+        lab._exchange.read_snapshot = lambda *arguments: time.sleep(4) or read_snapshot(*arguments)
+        signal.raise_signal(signal.SIGTERM)
+        lab.abort()
+    distributed.barrier()
+    lab.abort()
+    return client.step_counts if client else set()
+
+
+def test_rank_0_publishes_after_replica_has_timed_out(run_job: RunJob) -> None:
+    assert run_job(2, publish_slow_snapshot)[0] == {3}
+
+
+def record_switch_intervals() -> list[float]:
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    model, client, intervals = copy.deepcopy(INITIAL), CountingClient(), [sys.getswitchinterval()]
+    optimizers, publish_update = create_optimizers(model), client.publish_update
+    client.publish_update = lambda *arguments: intervals.append(sys.getswitchinterval()) or publish_update(*arguments)
+    lab = jinhollow.Lab(model, optimizers, client=client)
+    run_steps(model, optimizers, 3)
+    signal.raise_signal(signal.SIGTERM)
+    lab.abort()
+    return [*intervals, sys.getswitchinterval()]
+
+
+def test_publication_shortens_switch_interval(run_job: RunJob) -> None:
+    ((initial_seconds, upload_seconds, *_, final_seconds),) = run_job(1, record_switch_intervals)
+    assert upload_seconds < initial_seconds / 10 and final_seconds == pytest.approx(initial_seconds, rel=0.01)

@@ -7,8 +7,8 @@ import socket
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from typing import Any, NoReturn, TypeVar
 
@@ -67,6 +67,7 @@ class ControlGroup:
         self.is_connected = self.rank_count > 1
         """If false, each method behaves as on a single rank. Clear it once the ranks may be out of step."""
         self._deferred_error: Exception | None = None
+        self._is_overdue: Callable[[], bool] = lambda: False
         if group is not None and self.is_connected:
             ranks = tuple(distributed.get_process_group_ranks(group))
             _created_counts[ranks] += 1
@@ -77,6 +78,15 @@ class ControlGroup:
     def open_channel(self) -> "ControlGroup":
         """Return a group of the same ranks for another thread of each, which may wait for any time."""
         return ControlGroup(self.group, timedelta(days=3650))
+
+    @contextmanager
+    def limit_waits(self, is_expired: Callable[[], bool]) -> Iterator[None]:
+        """Make the collective operations of the block raise RuntimeError once `is_expired()`, as if a rank had exited."""
+        self._is_overdue = is_expired
+        try:
+            yield
+        finally:
+            self._is_overdue = lambda: False
 
     def move_vector(self, values: torch.Tensor, source_rank: int, target_rank: int) -> torch.Tensor:
         """Copy the `values` of `source_rank` to those of `target_rank`, and return them. Only the two ranks call it."""
@@ -233,7 +243,7 @@ class ControlGroup:
                 try:
                     work.wait(_POLL_INTERVAL)
                 except RuntimeError as error:
-                    if "Operation timed out!" not in str(error):
+                    if "Operation timed out!" not in str(error) or self._is_overdue():
                         raise
                     if is_expired and is_expired():
                         return False

@@ -450,7 +450,7 @@ class Lab:
             if self._state != _State.OPEN and watcher.has_default_action:
                 watcher.remove_owner(self._is_publishing)
                 exit_process()
-            if self._state == _State.TERMINATED:
+            if self._state != _State.OPEN:
                 watcher.resume_interruption()
 
     def _run_actions(self) -> None:

@@ -1,10 +1,13 @@
 """Publishes a Lab's last steps after SIGTERM to any rank, wherever the training threads are."""
 
 import math
+import sys
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from typing import TypeVar
 
 from jinhollow.control import ControlGroup
 from jinhollow.exchange import WeightExchange
@@ -24,6 +27,9 @@ _OPTIONAL_RANK_SECONDS = 3.0
 # A launcher signals the ranks one after another. One that has no signal after this time sends it to itself.
 _FORWARD_SECONDS = 1.0
 _STOP_SECONDS = 2.0
+# Each PyTorch call releases the interpreter lock, and waits this long for it if the main thread runs Python.
+_SWITCH_SECONDS = 1e-4
+_Result = TypeVar("_Result")
 
 
 class Publisher:
@@ -98,7 +104,9 @@ class Publisher:
         while True:
             self._wakeup.wait(POLL_SECONDS)
             is_stopping = self._stop_time < math.inf
-            is_signalled, has_stopped_rank = self._find_maxima([self.is_signalled, is_stopping])
+            is_signalled, has_stopped_rank = self._call_with_timeout(
+                partial(self._channel.find_maxima, [self.is_signalled, is_stopping])
+            )
             if is_signalled or is_stopping:
                 return bool(is_signalled)
             self._channel.is_connected &= not has_stopped_rank
@@ -107,7 +115,9 @@ class Publisher:
         self._record_start()
         if self._leader:
             logger.warning("received SIGTERM; publishing the last steps")
+        switch_seconds = sys.getswitchinterval()
         try:
+            sys.setswitchinterval(min(switch_seconds, _SWITCH_SECONDS))
             self._claim_lock()
             watcher.end_deferral()
             self._publish_steps()
@@ -116,13 +126,15 @@ class Publisher:
                 count = self._leader.schedule.weights.step_count
                 logger.warning("%d steps are not published unless the loop reaches another step: %s", count, error)
         finally:
+            if switch_seconds > _SWITCH_SECONDS:  # Otherwise another Lab's publisher may have restored it already.
+                sys.setswitchinterval(switch_seconds)
             watcher.end_deferral()
         while not watcher.poll_signal() and time.monotonic() < self._start_time + _FORWARD_SECONDS:
             time.sleep(POLL_SECONDS / 10)
         watcher.forward_signal()
 
-    def _find_maxima(self, values: list[int]) -> list[int]:
-        """Like ControlGroup.find_maxima, but disconnect from a rank that has exited or does not answer after SIGTERM."""
+    def _call_with_timeout(self, operation: Callable[[], _Result]) -> _Result:
+        """Run an `operation` of the channel, and again alone if a rank has exited or does not answer after SIGTERM."""
         deadline = math.inf
 
         def is_expired() -> bool:
@@ -133,17 +145,20 @@ class Publisher:
             return time.monotonic() >= deadline
 
         is_expired()
-        with suppress(RuntimeError):
-            return self._channel.find_maxima(values, is_expired)
+        with suppress(RuntimeError), self._channel.limit_waits(is_expired):
+            return operation()
         self._channel.is_connected = False
-        return values
+        return operation()
 
     def _agree_on(self, values: list[int]) -> list[int]:
-        """Like _find_maxima, but raise if the update needs a rank that is disconnected."""
-        values = self._find_maxima(values)
+        return self._call_on_ranks(partial(self._channel.find_maxima, values))
+
+    def _call_on_ranks(self, operation: Callable[[], _Result]) -> _Result:
+        """Like _call_with_timeout, but raise if the update needs a rank that is disconnected."""
+        result = self._call_with_timeout(operation)
         if self._exchange.transfers.is_relayed and not self._channel.is_connected:
             raise ConnectionError("a rank that holds a shard has stopped or does not answer")
-        return values
+        return result
 
     def _claim_lock(self) -> None:
         def find_maximum(value: int) -> int | None:
@@ -193,7 +208,9 @@ class Publisher:
             if action == Action.CONTINUE:
                 break
             if action == Action.LOAD:
-                load = channel.broadcast_object(leader.describe_load() if leader else None)
+                load = self._call_on_ranks(
+                    partial(channel.broadcast_object, leader.describe_load() if leader else None)
+                )
                 assert load
                 channel.call_deferred(exchange.skip_load, load)
                 if leader:
@@ -204,7 +221,7 @@ class Publisher:
                 has_changed, has_error = map(bool, self._agree_on([bool(has_changed), channel.has_deferred_error]))
                 if has_error:
                     channel.raise_deferred_error()
-                report = self._compute_report(channel)
+                report = self._call_with_timeout(partial(self._compute_report, channel))
                 if leader:
                     leader.submit_snapshot(has_changed, report)
         if leader:
