@@ -9,4 +9,4 @@ Neither process exits until the vote. One abstains repeatedly, and the lab is at
 
 **Cause.** Both sessions have the same upper half. If the copy draws the lesser one it must yield, but `isRival` is false, because the original's session is among its earlier ones.
 
-**Test.** None yet.
+**Test.** `TestOriginalOrCopyOfTheSameRoundStopsIfNoDecisionNamesASession` is expected to fail. Its control copies the directory one round later.

@@ -12,4 +12,6 @@ Status: open
 
 **What remains.** With 90% of the blocks zero they earn 90 of 90, and 33 in 0.5.0, which counted untouched values as repeated and so did not pay honest sparse labs either. A lower limit was not tried: a light lab with rare rows has no measurable signal.
 
-**Test.** `TestSparseForgeriesAreNotPaid`, whose case of 10% is expected to fail.
+**Cost.** A second tester's honest lab, which trained a third of the values on very noisy labels, was unpaid in 15 of 24 rounds, and in none with the limit of a half. The limit stays, because that takes unusual data, and the forgery none.
+
+**Tests.** `TestSparseForgeriesAreNotPaid`, whose case of 10% is expected to fail, as is `TestSparseLabWithNoisyLabelsIsPaid`.

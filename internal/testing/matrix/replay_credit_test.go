@@ -158,3 +158,17 @@ func TestLabThatRepeatsItsBatchesIsPaidAtATinyRate(t *testing.T) {
 		})
 	})
 }
+
+// The last lab trains a third of the values, with the common response and ten times the noise. See journal/bugs/bug-sparse-forgery-paid.md.
+func TestSparseLabWithNoisyLabelsIsPaid(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected at least 97%", func(t *testing.T) {
+		checkHonestCredit(t, startReplayRun(t), 24, func(lab, round int) []float32 {
+			if lab < replayLabCount-1 {
+				return generateResponsiveUpdate(lab, round)
+			}
+			update := addVectors(generatePart(lab, round, 0.1), generatePart(replayLabCount, round, 0.006))
+			clear(update[replayParameterCount/3:])
+			return update
+		})
+	})
+}
