@@ -1,11 +1,12 @@
 """The update that follows SIGTERM has whole iterations on every rank, whatever the loop does at the signal."""
 
 import copy
+import os
 import signal
 import sys
 import time
 from collections.abc import Callable, Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -172,3 +173,26 @@ def record_switch_intervals() -> list[float]:
 def test_publication_shortens_switch_interval(run_job: RunJob) -> None:
     ((initial_seconds, upload_seconds, *_, final_seconds),) = run_job(1, record_switch_intervals)
     assert upload_seconds < initial_seconds / 10 and final_seconds == pytest.approx(initial_seconds, rel=0.01)
+
+
+def close_without_sigterm() -> int:
+    distributed.init_process_group("gloo")
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    model, process_ids = nn.parallel.DistributedDataParallel(copy.deepcopy(INITIAL)), [0, 0]
+    distributed.all_gather_object(process_ids, os.getpid())
+    optimizers, step_calls = create_optimizers(model), []
+    lab = jinhollow.Lab(model, optimizers)
+    optimizers[0].register_step_pre_hook(lambda *_: step_calls.append(True))  # It follows the Lab's barrier.
+    run_steps(model, optimizers, 3)
+    if distributed.get_rank() == 0:
+        assert not lab.close()
+        os.kill(process_ids[1], signal.SIGINT)
+    else:
+        with suppress(KeyboardInterrupt), lab:
+            run_steps(model, optimizers, 1)
+    distributed.barrier()
+    return len(step_calls)
+
+
+def test_close_without_sigterm_admits_no_step(run_job: RunJob) -> None:
+    assert run_job(2, close_without_sigterm) == [3, 3]

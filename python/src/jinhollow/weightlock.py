@@ -54,13 +54,13 @@ class WeightLock:
         self._set_holder(holder)
 
     def acquire_for_close(self, is_expired: Callable[[], bool]) -> bool:
-        """Like acquire, until `is_expired()`. Return False without the lock if another rank steps after SIGTERM."""
+        """Like acquire, until `is_expired()`. Return False without the lock if another rank steps."""
         if is_passed := self._pass_barrier(is_closing=True, is_expired=is_expired):
             self._set_holder(Holder.CLIENT)
         return is_passed
 
     def _pass_barrier(self, *, is_closing: bool, is_expired: Callable[[], bool] | None = None) -> bool:
-        """Return False on every rank if only some are closing after SIGTERM. None may then change the weights."""
+        """Return False on every rank if only some are closing. None may then change the weights."""
         if self._holder not in (Holder.NONE, Holder.ITERATION):
             return True
         try:
@@ -69,7 +69,7 @@ class WeightLock:
                 with self._changed:
                     self._wait_until(lambda: self._claim in (_Claim.NONE, _Claim.ENDED))
                     self._request_count += 1
-            if all(self._control.find_maxima([is_closing, not is_closing, watcher.poll_signal()], is_expired)):
+            if all(self._control.find_maxima([is_closing, not is_closing], is_expired)):
                 self._holder, self._acquisition_count = Holder.NONE, self._request_count
                 return False
         except BaseException:
