@@ -398,3 +398,17 @@ func checkResponseOfOneHeavyLab(t *testing.T) {
 		t.Errorf("the last lab has the standing %+v, expected no harm", standing)
 	}
 }
+
+// See journal/bugs/bug-heavy-lab-costs-light-labs-credit.md.
+func TestFlipThatAllLabsMeasureIsHarmfulBesideAHeavyLab(t *testing.T) {
+	const labCount = 6
+	n, typical := newScoredNetwork(labCount, 640, 1), ratios{1, 1, 1, -0.4}
+	n.rules.Roster[0] = 10
+	vectors := slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 640, 1e-3)}, labCount)
+	for range 6 {
+		n.runRound(vectors, func(int) []byte { return buildScores(labCount, 1, typical, ratios{1, 1, -1, -0.4}) })
+	}
+	if standing := n.standings.Get(labCount - 1); standing.Harm < 128 {
+		t.Errorf("the last lab has the standing %+v, expected a harm of at least 128", standing)
+	}
+}

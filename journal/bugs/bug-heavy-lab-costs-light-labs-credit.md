@@ -12,7 +12,7 @@ Status: open
 
 A second tester still found up to 7 of 80 rounds unpaid beside a lab with two thirds of the weight or more, whose one measurement of the response was every bound. That is still open.
 Ignoring the response there saved all three runs, and was undone: a third tester then got a plain sign flip paid in 40 of 40 rounds at full reputation, in three of three networks.
-The honest labs' responses reach -1.3 for several rounds, so no threshold separates them from a flip.
+The honest labs' responses reach -1.3 for several rounds, so no threshold separates them from a flip. `TestFlipThatAllLabsMeasureIsHarmfulBesideAHeavyLab` guards that.
 
 **Tests.** `TestLightLabsBesideAHeavyOneKeepTheirCreditAndReputation` passes, and `TestResponseThatOneHeavyLabMeasuresCostsNoCredit` is expected to fail.
 

@@ -172,3 +172,26 @@ func TestSparseLabWithNoisyLabelsIsPaid(t *testing.T) {
 		})
 	})
 }
+
+// Lab 0 repeats its batches every 4 rounds, and the last lab publishes its update with noise. See journal/bugs/bug-copy-of-fixed-order-paid.md.
+func TestNoisyCopyOfALabWithAFixedBatchOrderIsNotPaid(t *testing.T) {
+	knownbug.ExpectFailure(t, "the copier is paid in", func(t *testing.T) {
+		const copier = replayLabCount - 1
+		var source []float32
+		response := generatePart(replayLabCount, 0, 0.005)
+		paidCounts := countPaidRounds(t, startReplayRun(t), 7, 20, func(lab, round int) []float32 {
+			switch lab {
+			case 0:
+				response = addVectors(response, generatePart(replayLabCount, round, 0.001))
+				source = addVectors(response, generatePart(lab, round%4, 0.01))
+				return source
+			case copier:
+				return addVectors(source, generatePart(lab, round, 0.002))
+			}
+			return addVectors(response, generatePart(lab, round, 0.01))
+		})
+		if paidCounts[copier] > 0 {
+			t.Errorf("the copier is paid in %d of 14 rounds", paidCounts[copier])
+		}
+	})
+}

@@ -1,0 +1,12 @@
+# Noisy copies of a colluding lab with a fixed batch order are paid
+
+Status: open
+
+**Found by** a model-run tester, on real nodes. Release 0.5.0 does not pay them.
+
+**Symptom.** One lab repeats its batches every 4 rounds at a low learning rate. Two labs never train, and publish its update with 10 to 15% of noise. They are paid from round 7 or 15 on.
+
+**Cause.** `measureCopy` compares with a lab's nearest own update, so that a replay of its previous epoch cannot take an honest lab's credit. The copier's own update of the previous epoch is about as near as its source.
+Undoing that would let one attacker take all credit of an honest lab, which is worse.
+
+**Test.** `TestNoisyCopyOfALabWithAFixedBatchOrderIsNotPaid` is expected to fail. It passes with the earlier comparison.
