@@ -21,7 +21,8 @@ func FindConflict(next *genesis.Config, later certificate.Change) *genesis.Confl
 	return conflict
 }
 
-// CheckAgreed returns an error if change and a proposal that has a quorum may not both take effect, or overwrite each other. A cancellation is exempt.
+// CheckAgreed returns an error if change and a proposal that has a quorum may not both take effect, or overwrite each other. A cancellation is exempt
+// unless it ranks last.
 func (p *Pool) CheckAgreed(change certificate.Change) error {
 	config, agreed := p.getConfig(), p.ListAgreed()
 	next, err := config.Preview(change.Amendment)
@@ -38,7 +39,11 @@ func (p *Pool) CheckAgreed(change certificate.Change) error {
 	for _, other := range agreed {
 		digest := other.Digest(config.NetworkID)
 		otherNext, err := config.Preview(other.Amendment)
-		if err != nil || slices.Contains(amendment.Cancel, digest) {
+		isCancelled := slices.Contains(amendment.Cancel, digest)
+		if err == nil && isCancelled && certificate.IsRankedLast(config, next) && !certificate.IsRankedLast(config, otherNext) {
+			return fmt.Errorf("proposal %s has its quorum, and would take effect before this one could cancel it; cancel it in a separate proposal first", digest)
+		}
+		if err != nil || isCancelled {
 			continue
 		}
 		if conflict := FindConflict(otherNext, change); conflict != nil {

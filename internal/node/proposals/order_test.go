@@ -105,3 +105,21 @@ func TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/bug-end-ignores-its-cancellation.md.
+func TestOnlyAChangeThatCanPrecedeAnApprovedOneMayCancelIt(t *testing.T) {
+	network, rollback := testnetwork.New(4, 4), fmt.Sprintf("rollback = {round = 0, model_hash = '%064d'}", 1)
+	config := network.Config
+	pool, _ := Load(memoryfs.New(), config)
+	addApprovals(t, pool, network, rollback, 0, 1, 2)
+	digest := pool.ListAgreed()[0].Digest(config.NetworkID)
+	for state, isRefused := range map[string]bool{"paused": false, "ended": true} {
+		amendment := fmt.Sprintf("cancel = ['%s']\nsettings.state = '%s'", digest, state)
+		if _, err := config.Preview(amendment); err != nil {
+			t.Fatal(err)
+		}
+		if err := pool.CheckAgreed(certificate.Change{ConfigDigest: config.Digest, Amendment: amendment}); (err != nil) != isRefused {
+			t.Errorf("state %s: the error is %v, expected a refusal: %t", state, err, isRefused)
+		}
+	}
+}
