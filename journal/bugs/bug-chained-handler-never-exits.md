@@ -1,6 +1,6 @@
 # A handler that calls the previous one never ends the process
 
-Status: fixed
+Status: open
 
 **Found by** a model-run tester.
 
@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause.** The previous handler was the client's, which only recorded the signal, because the program had a handler of its own.
 
-**Fix.** Such a call enables the interruption 3 s after the signal. An exit at the next step was rejected: a handler may set a flag and also call the previous one, and its loop needs time to close the `Lab`.
+**An undone fix.** Such a call enabled the interruption 3 s after the signal. But a handler may set a flag and also call the previous one, and a second tester's job was then ended while it wrote its checkpoint. That is worse than a wait for SIGKILL.
 
-**Test.** `test_handler_that_calls_previous_one_ends_process` in `test_termination_snapshots.py`.
-
-**Cost.** A program with such a flag must call `close()` within 3 s. A call of the client's handler after `close()` still does nothing.
+**Test.** `test_handler_that_calls_previous_one_ends_process` is expected to fail.

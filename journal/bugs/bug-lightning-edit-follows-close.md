@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `test_edit_after_last_batch_of_lightning_leaves_certified_weights` and `test_step_after_last_load_is_dropped_and_reported`.
 
 **Cost.** At least one more load at the end. A step that follows the last validation or checkpoint is dropped with a warning; 0.5.0 published it.
+
+**A regression.** A callback that swaps in a weight average before `LabCallback.on_validation_start` made that load raise, and lost the last round. So the first load is again at the end of the last batch, and is repeated only after an edit.
+A step in the module's `on_train_batch_end` after the last batch is dropped with a warning. `test_callback_that_swaps_weights_for_validation_may_precede_that_of_lab` covers the swap.

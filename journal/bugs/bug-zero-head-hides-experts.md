@@ -1,6 +1,6 @@
 # Per-rank experts pass the replica check if the head starts at zero
 
-Status: fixed
+Status: open
 
 **Found by** a model-run tester.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_experts_that_move_after_first_step_are_refused`.
 
 **Cost.** One reduction of 192 values per replicated tensor and update. Replicas that differ at a snapshot now raise, as after local SGD that starts late, or after an edit on only one rank.
+
+**What remains.** A second tester's experts were still overwritten in 3 of 4 runs with 20 steps per round: the ratio of spread to movement falls to the threshold of 0.5 within a round. There is no test of that yet.

@@ -84,6 +84,26 @@ def test_last_checkpoint_of_lightning_is_certified(start_network: StartNetwork, 
     assert client.get_contributions(1)[0]["steps"] == 12
 
 
+def test_callback_that_swaps_weights_for_validation_may_precede_that_of_lab(start_network: StartNetwork) -> None:
+    nodes, module = start_network(INITIAL), RegressionModule()
+    client, others = nodes[0].create_client(), start_round(nodes[1:], 1)
+
+    def negate_weights(*_: Any) -> None:
+        with torch.no_grad():
+            module.model[0].weight.neg_()
+
+    swap = lightning.pytorch.callbacks.LambdaCallback(
+        on_validation_start=negate_weights, on_validation_end=negate_weights
+    )
+    callbacks = [swap, jinhollow.lightning.LabCallback(client=client)]
+    trainer = lightning.Trainer(
+        accelerator="cpu", callbacks=callbacks, logger=False, enable_checkpointing=False, max_epochs=1
+    )
+    trainer.fit(module, torch.utils.data.DataLoader(range(4)), torch.utils.data.DataLoader(range(1)))
+    others.result()
+    assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(1)))
+
+
 class ClampingModule(RegressionModule):
     """Edits its weights in the hooks that follow those of the callbacks."""
 

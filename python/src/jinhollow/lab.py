@@ -450,8 +450,6 @@ class Lab:
             if self._state != _State.OPEN and watcher.has_default_action:
                 watcher.remove_owner(self._is_publishing)
                 exit_process()
-            if self._state != _State.OPEN:
-                watcher.resume_interruption()
 
     def _run_actions(self) -> None:
         action = Action.WAIT

@@ -102,7 +102,9 @@ class LabCallback(BaseCallback, Callback):
         if self.lab.has_run_ended:
             # Lightning ignores should_stop below these minima.
             trainer.should_stop, trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = True, 0, None
-        self._has_run_last_batch = _is_last_batch(trainer)  # The module's own hook follows, and may edit or step.
+        self._has_run_last_batch = _is_last_batch(trainer)  # The module's own hook follows, and may edit.
+        if self._has_run_last_batch:  # Another callback may swap the weights before this one's on_validation_start.
+            self.lab.load_final_weights()
 
     def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         if self.lab and self._has_run_last_batch:

@@ -111,7 +111,6 @@ class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
     _is_acknowledged: bool
-    _is_chained: bool
     _owners: set[Callable[[], object]]
     _deferred_calls: list[Callable[[], object]]
 
@@ -140,11 +139,7 @@ class _Watcher:
 
     @property
     def _may_exit(self) -> bool:
-        return self.has_default_action or self._has_framework_handler or self._is_chained
-
-    @property
-    def _has_framework_handler(self) -> bool:
-        return _get_handler(signal.SIGTERM) is self.framework_handler
+        return self.has_default_action or _get_handler(signal.SIGTERM) is self.framework_handler
 
     @property
     def _must_interrupt(self) -> bool:
@@ -204,10 +199,6 @@ class _Watcher:
         """Record that the main thread is acting on the signal, if there was one, and needs no interruption."""
         self._is_acknowledged |= self.poll_signal()
 
-    def resume_interruption(self) -> None:
-        """Undo acknowledge_signal if the program's handler has called the one that replaces the default action."""
-        self._is_acknowledged &= not self._is_chained
-
     def record_progress(self) -> None:
         self._progress_time = time.monotonic()
 
@@ -254,8 +245,6 @@ class _Watcher:
             self._remove_hooks()  # The last owner was removed by another thread.
             signal.raise_signal(signal.SIGTERM)
         if number == signal.SIGTERM and (wakeup_socket := self._socket):
-            # A handler that chains to this one may also have set a flag, so its loop has _INTERRUPT_SECONDS to close.
-            self._is_chained |= not self.has_default_action and not self._has_framework_handler
             return wakeup_socket.record_signal()
         self._call_deferred_handlers()
         if self._must_interrupt:
@@ -290,7 +279,7 @@ class _Watcher:
                 signal.signal(number, signal.SIG_DFL)
         if self._socket:
             self._socket.restore_descriptor()
-        self._socket, self._is_acknowledged, self._is_chained = None, False, False
+        self._socket, self._is_acknowledged = None, False
         self._owners, self._progress_time = set(), -math.inf
         self._deferred_calls, self._is_deferring, self._may_defer = [], False, True
 
