@@ -1,3 +1,6 @@
+// Under the race detector sync.Pool drops a random quarter of its items, so allocations say nothing about the product.
+//go:build !race
+
 package modelstore
 
 import (
