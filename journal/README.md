@@ -165,6 +165,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [ordinary-day](ordinary-day.md) | The ordinary day on separate machines |
 | [sync-floor](sync-floor.md) | Sync time against its floor, after the exact audit |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of a round on 600 real nodes at true size |
+| [speed-0.6.0](speed-0.6.0.md) | The same for version 6, before and after its speed work |
 | [wide-area](wide-area.md) | Confirming on separate machines |
 | [matrices-0.5.0](matrices-0.5.0.md) | The matrices of release 0.5.0 |
 | [tail-with-faulty-holders](tail-with-faulty-holders.md) | The vote and the aggregation do not cause the slow rounds with faulty holders |
