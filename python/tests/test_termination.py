@@ -3,7 +3,6 @@
 import asyncio
 import multiprocessing
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -128,7 +127,6 @@ def run_trainer(stack: str, start_timer: Callable[..., None], options: dict[str,
         trainer.train()
     finally:
         assert any(Path("checkpoints").glob("checkpoint-*/model.safetensors")) == arguments.enable_jit_checkpoint
-        shutil.rmtree("checkpoints", ignore_errors=True)
 
 
 def run_lightning(_: str, start_timer: Callable[..., None], options: dict[str, Any]) -> None:
@@ -182,8 +180,9 @@ def test_job_publishes_and_stops_in_training_and_in_wait(
     start_network: StartNetwork, tmp_path: Path, stack: str, rank_count: int, signalled_ranks: tuple[int, ...]
 ) -> None:
     nodes = start_network(create_language_model() if stack.startswith("trainer") else INITIAL, round_seconds=3600)
-    for node, options in zip(nodes, ({}, {"steps_per_round": 3}), strict=False):
-        with start_ranks(node, tmp_path, rank_count, measure_termination, stack, signalled_ranks, options) as wait:
+    for node, (name, options) in zip(nodes, [("training", {}), ("waiting", {"steps_per_round": 3})], strict=False):
+        (directory := tmp_path / name).mkdir()  # The ranks of a job share it, so none may remove a file.
+        with start_ranks(node, directory, rank_count, measure_termination, stack, signalled_ranks, options) as wait:
             endings, seconds = zip(*wait(), strict=True)
         assert set(endings) == {"exit"} or stack == "trainer with checkpoint"  # The Trainer's handler ends train().
         assert max(seconds) < MAX_SECONDS and node.create_client().get_status().published
