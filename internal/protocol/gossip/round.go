@@ -72,6 +72,7 @@ type Round struct {
 	adoptedNotes []*SignedNote
 	unsentEvents []*dag.Event // Scratch space.
 	statistics   Statistics
+	cutAt        machine.Deadline
 }
 
 // stream is one creator's first-branch events, or its notes of one kind.
@@ -83,11 +84,6 @@ type stream struct {
 	isFull   bool
 	repair   *repair
 	delivery delivery
-}
-
-// Statistics counts a round's inbound traffic.
-type Statistics struct {
-	BytesReceived, MessagesReceived, ItemsReceived, DuplicateItems, RepairRequests, FetchRequests int
 }
 
 // New returns the Round of a full node, with a new consensus.Round.
@@ -115,9 +111,6 @@ func Wrap(core *consensus.Round, options Options) *Round {
 
 // GetConsensus returns the wrapped round. The caller uses it for everything but Restore, Tick, GetNextTick and Ready.
 func (r *Round) GetConsensus() *consensus.Round { return r.core }
-
-// GetStatistics returns the counters so far.
-func (r *Round) GetStatistics() Statistics { return r.statistics }
 
 // Restore replays the Records of earlier Ready values. It must precede every other input.
 func (r *Round) Restore(records [][]byte) error {
@@ -209,6 +202,7 @@ func (r *Round) Ready() Ready {
 		r.setTable(coreReady.Decision.Table)
 	}
 	r.signNotes()
+	r.recordVoteProgress(&coreReady)
 	if r.flushDue {
 		r.flush()
 	} else if hasOwnHeader {
