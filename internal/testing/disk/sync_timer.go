@@ -1,15 +1,21 @@
 package disk
 
 import (
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/store"
 )
 
+const slowSyncDuration = 20 * time.Millisecond
+
 // SyncTimer wraps a store.FS, and measures the time during which at least one fsync runs.
 type SyncTimer struct {
 	store.FS
+	// Logger, unless nil, gets a line for each fsync of at least slowSyncDuration.
+	Logger *slog.Logger
+
 	mutex        sync.Mutex
 	runningCount int
 	lastChange   time.Time
@@ -30,15 +36,20 @@ func (t *SyncTimer) addRunning(count int) (total time.Duration) {
 	return t.total
 }
 
-func (t *SyncTimer) timeSync(run func() error) error {
+func (t *SyncTimer) timeSync(name string, run func() error) error {
+	start := time.Now()
 	t.addRunning(1)
 	defer t.addRunning(-1)
-	return run()
+	err := run()
+	if duration := time.Since(start); t.Logger != nil && duration >= slowSyncDuration {
+		t.Logger.Info("slow fsync", "name", name, "duration", duration)
+	}
+	return err
 }
 
 // SyncDirectory implements store.FS.
 func (t *SyncTimer) SyncDirectory(name string) error {
-	return t.timeSync(func() error { return t.FS.SyncDirectory(name) })
+	return t.timeSync(name, func() error { return t.FS.SyncDirectory(name) })
 }
 
 // OpenFile implements store.FS.
@@ -47,12 +58,13 @@ func (t *SyncTimer) OpenFile(name string, flag int) (store.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{file, t}, nil
+	return timedFile{file, name, t}, nil
 }
 
 type timedFile struct {
 	store.File
+	name  string
 	timer *SyncTimer
 }
 
-func (f timedFile) Sync() error { return f.timer.timeSync(f.File.Sync) }
+func (f timedFile) Sync() error { return f.timer.timeSync(f.name, f.File.Sync) }

@@ -87,6 +87,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := w.openDisk(); err != nil {
 		return err
 	}
+	if w.plan.IsSampled {
+		w.syncTimer.Logger = w.logger
+	}
 	nodeOptions := node.Options{
 		Genesis: w.genesis, Key: w.key, FS: &w.syncTimer, Logger: w.logger,
 		Observer: w.observeEvent,
