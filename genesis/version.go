@@ -81,6 +81,8 @@ const (
 	RuleEndIsLast Rule = 6
 	// RuleSignHashes adds a piece's sign hash and norm to its signature, and marks the untouched blocks there. It also replaces the arithmetic of the standings.
 	RuleSignHashes Rule = 6
+	// RuleExemptSubstitutes moves the exempt nodes of a drawn ring from the end of each order to the depths that mass failures need.
+	RuleExemptSubstitutes Rule = 6
 )
 
 // AppliesTo reports whether protocolVersion has r.

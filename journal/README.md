@@ -51,6 +51,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 |---|---|
 | [any-holders](any-holders.md) | Any f+1 holders, and the transfer at 45 full nodes |
 | [even-substitutes](even-substitutes.md) | Even substitutes, and the timeline of the ordinary day |
+| [exempt-substitutes](exempt-substitutes.md) | Exempt nodes as substitutes, and the fewest spare pieces |
 | [fetch-rule](fetch-rule.md) | The fetch rule |
 | [load-by-capacity](load-by-capacity.md) | Load by capacity, and the ordinary day |
 | [measured-capacities](measured-capacities.md) | Substitutes by measured speeds |

@@ -59,13 +59,21 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 	l.faultyLoad = l.LimitSubstitutes().ComputeLoadWithoutFastest()
 }
 
-// ComputeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the f largest capacities fail. Equal ones are adjacent.
-func (l *Layout) ComputeLoadWithoutFastest() float64 {
+// selectFastest returns a predicate for the f creators of largest capacity. Equal ones are adjacent on the ring.
+func (l *Layout) selectFastest() func(genesis.Creator) bool {
 	byCapacity := slices.SortedStableFunc(slices.Values(l.ring), func(a, b genesis.Creator) int { return cmp.Compare(l.capacities[b], l.capacities[a]) })
-	indexes, faultBound := invertPermutation(byCapacity), (l.GetNodeCount()-1)/3
-	active, _ := l.FindHolders(func(_ int, creator genesis.Creator) bool { return indexes[creator] < faultBound })
-	for _, creator := range byCapacity[:faultBound] {
-		active[creator] = 0
+	indexes := invertPermutation(byCapacity)
+	return func(creator genesis.Creator) bool { return indexes[creator] < (l.GetNodeCount()-1)/3 }
+}
+
+// ComputeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the creators of selectFastest fail.
+func (l *Layout) ComputeLoadWithoutFastest() float64 {
+	hasFailed := l.selectFastest()
+	active, _ := l.FindHolders(func(_ int, creator genesis.Creator) bool { return hasFailed(creator) })
+	for creator := range genesis.Creator(len(active)) {
+		if hasFailed(creator) {
+			active[creator] = 0
+		}
 	}
 	return l.ComputeLoad(active)
 }

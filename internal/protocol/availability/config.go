@@ -102,13 +102,15 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 		isVersion2: !config.Settings.Has(genesis.RuleCapacities),
 	}
 	var exempt []genesis.Creator
-	minCapacity := config.Settings.LinkMbit
 	if !key.isVersion2 {
-		exempt, minCapacity = selectExempt(config, reference, key)
+		exempt = selectExempt(config, reference, key)
 	}
 	layout := newLayout(ring, exempt, key)
+	if len(exempt) > 0 && config.Settings.Has(genesis.RuleExemptSubstitutes) {
+		layout.interleaveExempt(getThresholds(key))
+	}
 	layout.isDrawn, layout.capacities = true, listCapacities(config, cmp.Or(reference.Config, config))
-	layout.faultyLoad = float64(layout.countFaultyStripes()) / minCapacity
+	layout.faultyLoad = max(layout.EstimateLoad(layout.selectFastest()), layout.GetPrimaryLoad())
 	for creator, participant := range config.FullNodes {
 		// An exempt creator holds no stripe, and needs one for its approvals.
 		stripes := cmp.Or(layout.primaryStripes[creator], StripeSet(0).With(config.GetAuditStripe(participant)%key.stripeCount))

@@ -84,25 +84,47 @@ func sumThresholds(layout *Layout) (sum int) {
 }
 
 // computeFailureBits returns -log2 of the probability that the faulty nodes alone are enough for some stripe of one ring. It walks
-// the order with floats, independently of the tail sums of the implementation. All faulty nodes are among those that are not exempt.
-func computeFailureBits(layout *Layout) float64 {
-	nodeCount, faultBound := layout.GetNodeCount()-layout.GetExemptCount(), (layout.GetNodeCount()-1)/3
-	// probabilities is indexed by the number of faulty holders so far, and omits the orders that have failed.
-	probabilities, failure := []float64{1}, 0.0
-	for depth := range nodeCount {
-		next := make([]float64, depth+2)
-		for faultyCount, probability := range probabilities {
-			share := min(float64(max(faultBound-faultyCount, 0))/float64(nodeCount-depth), 1)
-			next[faultyCount] += probability * (1 - share)
-			if faultyCount+1 >= layout.GetThreshold(depth+1) {
-				failure += probability * share
-			} else {
+// the order with floats, independently of the tail sums of the implementation. Within the regular depth all faulty nodes are among those
+// that are not exempt. The depths whose holders can be any nodes are added, and a depth between the two ranges must follow from one of them.
+func computeFailureBits(t *testing.T, layout *Layout) float64 {
+	nodeCount, faultBound := layout.GetNodeCount(), (layout.GetNodeCount()-1)/3
+	sumFailures := func(candidateCount, minDepth, maxDepth int) (failure float64) {
+		// probabilities is indexed by the number of faulty holders so far, and omits the orders that have failed.
+		probabilities := []float64{1}
+		for depth := range maxDepth {
+			next := make([]float64, depth+2)
+			for faultyCount, probability := range probabilities {
+				share := min(float64(max(faultBound-faultyCount, 0))/float64(candidateCount-depth), 1)
+				next[faultyCount] += probability * (1 - share)
 				next[faultyCount+1] += probability * share
 			}
+			for probabilities = next; depth+1 >= minDepth && len(probabilities) > layout.GetThreshold(depth+1); {
+				failure, probabilities = failure+probabilities[len(probabilities)-1], probabilities[:len(probabilities)-1]
+			}
 		}
-		probabilities = next
+		return failure
+	}
+	failure := sumFailures(len(layout.regular), 0, layout.regularDepth)
+	if layout.GetExemptCount() > 0 {
+		mixedDepth := findMixedDepth(layout)
+		for depth := layout.regularDepth + 1; depth < mixedDepth; depth++ {
+			if threshold := layout.GetThreshold(depth); threshold < min(layout.GetThreshold(depth-1)+1, layout.GetThreshold(mixedDepth)) {
+				t.Errorf("the threshold %d of depth %d follows neither from depth %d nor from depth %d", threshold, depth, depth-1, mixedDepth)
+			}
+		}
+		failure += sumFailures(nodeCount, mixedDepth, nodeCount)
 	}
 	return -math.Log2(failure * float64(layout.GetStripeCount()))
+}
+
+// findMixedDepth returns the least depth at which two thirds of the holders are enough without exempt creators.
+func findMixedDepth(layout *Layout) (depth int) {
+	nodeCount := layout.GetNodeCount()
+	uniform := newDrawnLayout(nodeCount, 0, nil)
+	for nodeCount*uniform.GetThreshold(depth) > (nodeCount-(nodeCount-1)/3)*depth {
+		depth++
+	}
+	return depth
 }
 
 // The figures are those of docs/guarantees.md. An attacker that schedules a round has at most n seeds, and each further
@@ -113,7 +135,7 @@ func TestDrawnRingMeetsTheDocumentedBound(t *testing.T) {
 		branchBits := math.Log2(float64(faultBound*(faultBound+1)) / float64(nodeCount-faultBound+1))
 		for _, slowCount := range []int{0, nodeCount / 10, faultBound} {
 			layout := newDrawnLayout(nodeCount, slowCount, nil)
-			roundBits := computeFailureBits(layout) - math.Log2(float64(nodeCount))
+			roundBits := computeFailureBits(t, layout) - math.Log2(float64(nodeCount))
 			t.Logf("n=%d exempt=%d depth=%d: 2^-%.1f per round, %.1f bits less per further round",
 				nodeCount, layout.GetExemptCount(), layout.GetMinDepth(), roundBits, branchBits)
 			if roundBits < 41 || nodeCount >= 600 && roundBits > 44 || layout.GetExemptCount() != slowCount || branchBits > 7.4 {
@@ -123,14 +145,18 @@ func TestDrawnRingMeetsTheDocumentedBound(t *testing.T) {
 	}
 }
 
-// newDrawnLayout gives the last slowCount creators a tenth of the capacity of the others.
-func newDrawnLayout(nodeCount, slowCount int, table certificate.Table) *Layout {
-	config := testnetwork.New(nodeCount, nodeCount, func(file *genesis.File) {
+// newDrawnConfig gives the last slowCount creators a tenth of the capacity of the others.
+func newDrawnConfig(nodeCount, slowCount int) *genesis.Config {
+	return testnetwork.New(nodeCount, nodeCount, func(file *genesis.File) {
 		file.Model.Tensors[0].Shape = []int{40_000_000}
 		for index := range slowCount {
 			file.Members[nodeCount-1-index].CapacityMbit = 100
 		}
 	}).Config
+}
+
+func newDrawnLayout(nodeCount, slowCount int, table certificate.Table) *Layout {
+	config := newDrawnConfig(nodeCount, slowCount)
 	return NewReferencedLayout(certificate.RoundContext{Config: config, Round: 100}, Reference{Config: config, Table: table})
 }
 
@@ -153,6 +179,76 @@ func TestAbsentAndSlowCreatorsAreExempt(t *testing.T) {
 			t.Errorf("%+v: %d creators are exempt, and the busiest holds %d stripes", test, layout.GetExemptCount(), maxStripeCount)
 		}
 		checkHonestNodesSuffice(t, layout)
+	}
+}
+
+// The bound of a depth from findMixedDepth on needs a uniform sample. Its number of exempt creators is then hypergeometric, and
+// so is that of the creators with the lowest indexes, which are regular.
+func TestDeepPrefixesSampleAllCreatorsUniformly(t *testing.T) {
+	const nodeCount, slowCount, ringCount = 150, 40, 1500
+	config := newDrawnConfig(nodeCount, slowCount)
+	mixedDepth := findMixedDepth(newDrawnLayout(nodeCount, slowCount, nil))
+	depths := []int{mixedDepth, mixedDepth + 20}
+	var sums, squareSums [2][2]float64
+	for seed := range ringCount {
+		layout := NewRoundLayout(certificate.RoundContext{Config: config, Round: 100, Seed: signing.Hash{byte(seed), byte(seed >> 8)}})
+		for depthIndex, depth := range depths {
+			var counts [2]float64
+			for rank, creator := range layout.GetOrder(seed % layout.GetStripeCount())[:depth] {
+				if creator >= nodeCount-slowCount && rank < layout.regularDepth {
+					t.Fatalf("seed %d: exempt creator %d has rank %d, expected at least %d", seed, creator, rank, layout.regularDepth)
+				} else if creator >= nodeCount-slowCount {
+					counts[0]++
+				} else if creator < slowCount {
+					counts[1]++
+				}
+			}
+			for group, count := range counts {
+				sums[depthIndex][group], squareSums[depthIndex][group] = sums[depthIndex][group]+count, squareSums[depthIndex][group]+count*count
+			}
+		}
+	}
+	for depthIndex, depth := range depths {
+		const share = float64(slowCount) / nodeCount
+		expectedMean := share * float64(depth)
+		expectedVariance := expectedMean * (1 - share) * float64(nodeCount-depth) / (nodeCount - 1)
+		for group, sum := range sums[depthIndex] {
+			mean := sum / ringCount
+			if variance := squareSums[depthIndex][group]/ringCount - mean*mean; math.Abs(mean-expectedMean) > 0.25 || math.Abs(variance/expectedVariance-1) > 0.15 {
+				t.Errorf("depth %d, group %d: the mean is %.2f and the variance %.2f, expected %.2f and %.2f", depth, group, mean, variance, expectedMean, expectedVariance)
+			}
+		}
+	}
+}
+
+func TestExemptCreatorsAddLittleToTheLoadUnderFFailures(t *testing.T) {
+	getLoad := func(missingCount int) float64 {
+		layout := newDrawnLayout(600, 0, buildTable(600, missingCount))
+		// The last creators are regular.
+		active, _ := layout.FindHolders(func(_ int, creator genesis.Creator) bool { return creator > 400 })
+		clear(active[401:])
+		if load := layout.ComputeLoad(active); math.Abs(load/layout.GetFaultyLoad()-1) > 0.15 {
+			t.Errorf("%d missing: the plan has the load %v, and GetFaultyLoad is %v", missingCount, load, layout.GetFaultyLoad())
+		}
+		if !slices.IsSorted(layout.thresholds[layout.GetMinDepth():]) {
+			t.Errorf("%d missing: the thresholds decrease: %v", missingCount, layout.thresholds)
+		}
+		return layout.ComputeLoad(active)
+	}
+	if load, uniformLoad := getLoad(120), getLoad(0); load > 1.15*uniformLoad {
+		t.Errorf("the load is %v with 120 exempt creators, expected about the %v without any", load, uniformLoad)
+	}
+}
+
+func TestVersion5KeepsExemptCreatorsLast(t *testing.T) {
+	config := testnetwork.New(150, 150, func(file *genesis.File) {
+		file.Settings.ProtocolVersion, file.Model.Tensors[0].Shape = 5, []int{40_000_000}
+	}).Config
+	layout := NewReferencedLayout(certificate.RoundContext{Config: config, Round: 100}, Reference{Config: config, Table: buildTable(150, 20)})
+	for stripe := range layout.GetStripeCount() {
+		if last := layout.GetOrder(stripe)[130:]; slices.Max(last) != 19 {
+			t.Fatalf("the order of stripe %d ends with %v, expected creators 0 to 19", stripe, last)
+		}
 	}
 }
 

@@ -27,8 +27,7 @@ func FindReferenceRound(round certificate.RoundContext) (uint64, bool) {
 }
 
 // selectExempt returns at most f creators: those that were missing, and the slowest ones, as far as that shortens the transfer.
-// It also returns the least capacity of the others.
-func selectExempt(config *genesis.Config, reference Reference, key thresholdKey) (exempt []genesis.Creator, minCapacity float64) {
+func selectExempt(config *genesis.Config, reference Reference, key thresholdKey) (exempt []genesis.Creator) {
 	earlier := cmp.Or(reference.Config, config)
 	capacities := listCapacities(config, earlier)
 	var present []genesis.Creator
@@ -57,5 +56,51 @@ func selectExempt(config *genesis.Config, reference Reference, key thresholdKey)
 			bestCount, bestLoad = slowCount, load
 		}
 	}
-	return append(exempt, present[:bestCount]...), capacities[present[bestCount]]
+	return append(exempt, present[:bestCount]...)
+}
+
+// interleaveExempt makes each order, from mixedDepth on, a uniform sample of all creators, to which uniformThresholds apply. Those are
+// far lower than the thresholds without the exempt creators, which allow for all f faulty ones among fewer (journal/exempt-substitutes.md).
+//
+// Filling the ring's regular and exempt positions with a stripe's regular and exempt order gives a uniform permutation, because the
+// three are independent. Its first mixedDepth creators are then reordered so that the regular ones come first.
+func (l *Layout) interleaveExempt(uniformThresholds []int) {
+	nodeCount, regularCount := l.GetNodeCount(), len(l.regular)
+	// mixedDepth is the least depth that is enough if f creators fail, evenly spread.
+	mixedDepth := findMinDepth(uniformThresholds)
+	for nodeCount*uniformThresholds[mixedDepth] > (nodeCount-(nodeCount-1)/3)*mixedDepth {
+		mixedDepth++
+	}
+	isExempt := make([]bool, nodeCount)
+	for position, creator := range l.ring {
+		isExempt[position] = l.GetRank(0, creator) >= regularCount
+	}
+	l.regularDepth = 0
+	for _, value := range isExempt[:mixedDepth] {
+		if !value {
+			l.regularDepth++
+		}
+	}
+	// The two ranges of depths divide the probability bound by the number of holders that may be missing, which is below mixedSlack
+	// in the first. The threshold of mixedDepth is safe for every shorter prefix too.
+	thresholds, mixedSlack := slices.Clone(uniformThresholds), mixedDepth-uniformThresholds[mixedDepth]
+	for depth := range mixedDepth {
+		isExempt[depth] = depth >= l.regularDepth
+		regularDepth := min(depth, l.regularDepth)
+		thresholds[depth] = min(depth-min(regularDepth-l.thresholds[regularDepth], mixedSlack-1), thresholds[mixedDepth])
+	}
+	l.thresholds, l.minDepth = thresholds, findMinDepth(thresholds)
+	orders := make([][]genesis.Creator, l.GetStripeCount())
+	for stripe, order := range l.orders {
+		start := regularCount + stripe*(nodeCount-regularCount)/len(orders)
+		regular, exempt := order[:regularCount], slices.Concat(order[start:], order[regularCount:start])
+		for _, takesExempt := range isExempt {
+			source := &regular
+			if takesExempt {
+				source = &exempt
+			}
+			orders[stripe], *source = append(orders[stripe], (*source)[0]), (*source)[1:]
+		}
+	}
+	l.setOrders(orders)
 }

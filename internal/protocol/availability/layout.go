@@ -43,8 +43,9 @@ type Layout struct {
 	minDepth   int
 	// maxSubstituteDepth bounds the ranks to which FindHolders moves stripes.
 	maxSubstituteDepth int
-	// exemptCount creators are at the end of every order. It is 0 on a fixed ring.
-	exemptCount                  int
+	// regular holds the creators that are not exempt, in ring order. Only they rank within regularDepth.
+	regular                      []genesis.Creator
+	regularDepth                 int
 	auditStripes, primaryStripes []StripeSet // by creator
 	isDrawn                      bool
 	// capacities are in Mbit/s, by creator. They are 1 in the result of New.
@@ -69,7 +70,7 @@ func newLayout(ring, exempt []genesis.Creator, key thresholdKey) *Layout {
 		panic(fmt.Sprintf("availability: invalid node count %d or stripe count %d", len(ring), key.stripeCount))
 	}
 	key.exemptCount = len(exempt)
-	layout := &Layout{ring: ring, positions: invertPermutation(ring), thresholds: getThresholds(key), exemptCount: len(exempt)}
+	layout := &Layout{ring: ring, positions: invertPermutation(ring), thresholds: getThresholds(key)}
 	if layout.minDepth, layout.maxSubstituteDepth = findMinDepth(layout.thresholds), 2*((len(ring)-1)/3)+1; key.acceptsAnyHolders {
 		layout.maxSubstituteDepth = len(ring)
 	}
@@ -81,7 +82,7 @@ func newLayout(ring, exempt []genesis.Creator, key thresholdKey) *Layout {
 			regular = append(regular, creator)
 		}
 	}
-	layout.orders = make([][]genesis.Creator, key.stripeCount)
+	layout.regular, layout.regularDepth, layout.orders = regular, len(regular), make([][]genesis.Creator, key.stripeCount)
 	orders := layout.orders
 	for stripe := range orders {
 		start := stripe * len(regular) / len(orders)
@@ -147,12 +148,20 @@ func sortCreators(nodeCount int, computeKey func(creator genesis.Creator) signin
 // IsDrawn reports whether the ring was drawn for one round.
 func (l *Layout) IsDrawn() bool { return l.isDrawn }
 
-// GetExemptCount returns the number of creators that follow all others in every order of a drawn ring.
-func (l *Layout) GetExemptCount() int { return l.exemptCount }
+// GetExemptCount returns the number of creators that a drawn ring uses only as substitutes.
+func (l *Layout) GetExemptCount() int { return len(l.ring) - len(l.regular) }
+
+// listCandidates returns the creators that can rank within depth in some stripe.
+func (l *Layout) listCandidates(depth int) []genesis.Creator {
+	if depth <= l.regularDepth {
+		return l.regular
+	}
+	return l.ring
+}
 
 // GetReplicationFactor returns the number of holders of each stripe while nothing fails.
 func (l *Layout) GetReplicationFactor() int {
-	return max(l.minDepth, (l.GetNodeCount()-l.exemptCount-1)/min(l.GetStripeCount(), MaxCoverCount)+1)
+	return max(l.minDepth, (len(l.regular)-1)/min(l.GetStripeCount(), MaxCoverCount)+1)
 }
 
 // IsPrimaryHolder reports whether creator is within GetReplicationFactor of some stripe. An exempt or very slow creator is not.
@@ -177,22 +186,22 @@ func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
 // GetPrimaryLoad returns the stripes per Mbit/s of capacity at the busiest holder while nothing fails.
 func (l *Layout) GetPrimaryLoad() float64 { return l.ComputeLoad(l.primaryStripes) }
 
-// GetFaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if f creators fail.
+// GetFaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if the f fastest creators fail.
 func (l *Layout) GetFaultyLoad() float64 { return l.faultyLoad }
 
 // GetFaultyDepth returns the depth that a stripe needs if f creators fail. On a fixed ring those may be adjacent.
 // On a drawn ring the result allows for 9/8 of their expected share of a stripe's holders.
 func (l *Layout) GetFaultyDepth() int {
-	depth, faultBound, regularCount := l.minDepth, (l.GetNodeCount()-1)/3, l.GetNodeCount()-l.exemptCount
-	for depth-faultBound < l.thresholds[depth] && !(l.isDrawn && 8*regularCount*(depth-l.thresholds[depth]) >= 9*faultBound*depth) {
+	depth, faultBound := l.minDepth, (l.GetNodeCount()-1)/3
+	for depth-faultBound < l.thresholds[depth] && !(l.isDrawn && 8*len(l.listCandidates(depth))*(depth-l.thresholds[depth]) >= 9*faultBound*depth) {
 		depth++
 	}
 	return depth
 }
 
-// countFaultyStripes returns the stripes of each holder if f creators fail and the orders follow the ring.
+// countFaultyStripes returns the stripes of each holder of a fixed ring if f creators fail and the orders follow the ring.
 func (l *Layout) countFaultyStripes() int {
-	return (l.GetFaultyDepth()*l.GetStripeCount()-1)/(l.GetNodeCount()-l.exemptCount) + 1
+	return (l.GetFaultyDepth()*l.GetStripeCount()-1)/l.GetNodeCount() + 1
 }
 
 // GetStripeCount returns the number of stripes.

@@ -20,30 +20,38 @@ func (l *Layout) ScaleCapacities(getShare func(genesis.Creator) float64) *Layout
 // It is that of all stripes at the least capacity if they cannot. See journal/measured-capacities.md.
 func (l *Layout) EstimateLoad(hasFailed func(genesis.Creator) bool) float64 {
 	const stepFactor = 1.03
-	regular := slices.DeleteFunc(slices.Clone(l.orders[0][:l.GetNodeCount()-l.exemptCount]), hasFailed)
-	stripeCount := l.GetStripeCount()
-	maxLoad := float64(stripeCount) / slices.Min(l.capacities)
+	maxLoad := float64(l.GetStripeCount()) / slices.Min(l.capacities)
+	regular, all := slices.DeleteFunc(slices.Clone(l.regular), hasFailed), slices.DeleteFunc(slices.Clone(l.ring), hasFailed)
 	for load := 1 / slices.Max(l.capacities); load < maxLoad; load *= stepFactor {
-		// creatorCounts[i] creators can hold over i stripes.
-		var creatorCounts [MaxStripeCount]int
-		for _, creator := range regular {
-			if count := min(int(load*l.capacities[creator]), stripeCount); count > 0 {
-				creatorCounts[count-1]++
-			}
-		}
-		for index := stripeCount - 2; index >= 0; index-- {
-			creatorCounts[index] += creatorCounts[index+1]
-		}
-		// Within a depth, each creator is in the orders of index+1 stripes.
-		copyCount := 0
-		for index, count := range creatorCounts[:stripeCount] {
-			depth := (index + 1) * (l.GetNodeCount() - l.exemptCount) / stripeCount
-			if copyCount += count; copyCount >= stripeCount*l.thresholds[max(depth, 1)] {
-				return load
-			}
+		if l.canHold(load, regular, len(l.regular)) || len(l.regular) < len(l.ring) && l.canHold(load, all, len(l.ring)) {
+			return load
 		}
 	}
 	return maxLoad
+}
+
+// canHold estimates whether creators can hold enough copies at load, within a depth that has candidateCount candidates.
+func (l *Layout) canHold(load float64, creators []genesis.Creator, candidateCount int) bool {
+	// creatorCounts[i] creators can hold over i stripes.
+	var creatorCounts [MaxStripeCount]int
+	stripeCount := l.GetStripeCount()
+	for _, creator := range creators {
+		if count := min(int(load*l.capacities[creator]), stripeCount); count > 0 {
+			creatorCounts[count-1]++
+		}
+	}
+	for index := stripeCount - 2; index >= 0; index-- {
+		creatorCounts[index] += creatorCounts[index+1]
+	}
+	// Within a depth, each creator is in the orders of index+1 stripes.
+	copyCount := 0
+	for index, count := range creatorCounts[:stripeCount] {
+		depth := max((index+1)*candidateCount/stripeCount, 1)
+		if copyCount += count; copyCount >= stripeCount*l.thresholds[depth] && len(l.listCandidates(depth)) == candidateCount {
+			return true
+		}
+	}
+	return false
 }
 
 // ListPrimaryStripes returns the stripes in which each creator is within GetReplicationFactor. The caller must not modify them.

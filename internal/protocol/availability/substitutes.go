@@ -91,7 +91,7 @@ func (p *holderPlan) getMovable(creator genesis.Creator) StripeSet {
 func (p *holderPlan) hasCapacity() bool {
 	const roundingError = 1e-9
 	spareCount := 0.0
-	for _, creator := range p.orders[0][:p.GetNodeCount()-p.exemptCount] {
+	for _, creator := range p.listCandidates(p.depthLimit) {
 		if p.mayHold(creator) {
 			spareCount += math.Floor((p.loadLimit-p.getLoad(creator, p.active[creator]))*p.capacities[creator] - roundingError)
 		}

@@ -35,7 +35,7 @@ type holders struct {
 	holderPlan
 
 	primaryChunks update.ChunkSet
-	// spareChunks are those for which the node is needed if f creators fail. It is empty if they can be fetched within the grace period.
+	// spareChunks are fetched before any holder fails (spare_pieces.go).
 	spareChunks update.ChunkSet
 	// holderTimeout is the HolderTimeout, and longer in an early round and while the CPU is saturated. Substitutes would then add to the delay that they react to.
 	holderTimeout time.Duration
@@ -90,47 +90,16 @@ func (h *holders) initializeHolders() {
 		speeds: make([][planCount]speed, nodeCount),
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
-	if h.needsSparePieces() {
-		h.Layout = h.Layout.LimitSubstitutes()
-		h.spareChunks = h.getChunks(h.Layout.GetActiveStripes(h.creator, h.Layout.GetFaultyDepth())) &^ h.primaryChunks &^ h.auditChunks
-	}
+	h.planSpareChunks()
 	h.planActiveStripes()
 	for _, stripe := range h.Layout.SortByRank(h.Layout.GetStripes(), h.creator) {
 		h.chunksByRank = append(h.chunksByRank, h.Geometry.GetPieceChunks(stripe))
 	}
 }
 
-// needsSparePieces reports whether the substitutes for f holders could not fetch their stripes within the grace period.
-func (h *holders) needsSparePieces() bool {
-	isLate := func(load float64) bool {
-		return h.estimateTransferTime((load-h.Layout.GetPrimaryLoad())/reliableLinkShare) > h.timing.MaxSubstitutionTime()
-	}
-	return isLate(h.Layout.GetFaultyLoad()) && (h.Layout.IsDrawn() || isLate(h.Layout.ComputeLoadWithoutFastest()))
-}
-
 // GetActiveStripes returns the stripes of which a full node fetches every update.
 func (r *Round) GetActiveStripes() availability.StripeSet {
 	return r.getWholeStripes(r.holders.activeChunks)
-}
-
-// selectSpareChunks returns spareChunks once the node has its active pieces of most known updates. A holder can fail just before the
-// closing, so its substitutes cannot wait for a sign of that.
-func (h *holders) selectSpareChunks() update.ChunkSet {
-	if h.spareChunks == 0 {
-		return 0
-	}
-	balance := 0
-	for index := range h.entries {
-		if e := &h.entries[index]; e.state == stateSealed && h.activeChunks&^e.stored == 0 {
-			balance++
-		} else if e.state == stateSealed {
-			balance--
-		}
-	}
-	if balance <= 0 {
-		return 0
-	}
-	return h.spareChunks
 }
 
 // updateHolderTimeout follows a rising lag at once, and a falling one by half of the elapsed time, because the lag fluctuates.

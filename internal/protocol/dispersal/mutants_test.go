@@ -88,7 +88,7 @@ var mutants = [][4]string{
 	{"progress at a neighbour does not count", "delivery.go", "e.isReported = true; e.hasKey {", "e.isReported = true; false {"},
 	{"earlier rounds are forgotten", "machine.go", "m.round.deliveries.recordStragglers()", ""},
 	{"a full pool counts as starvation", "download.go", "d.labRequests.freeBytes > 0 ||", "true ||"},
-	{"no spare pieces", "holders.go", "	return h.spareChunks", "	return 0"},
+	{"no spare pieces", "spare_pieces.go", "	return h.spareChunks", "	return 0"},
 	{"a slow holder keeps all stripes", "holder_plan.go", "h.speeds[creator][planIndex] != 0 {", "false {"},
 	{"substitutes fetch nothing more at the cut", "plan.go", "(d.holders.demand.needed | mostlyStored)", "d.holders.demand.needed"},
 	{"slow receivers are kept", "publication.go", " || own.attemptEnd.IsDue(now)", ""},
