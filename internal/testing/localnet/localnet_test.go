@@ -290,3 +290,22 @@ func TestPortLeasesAreDisjoint(t *testing.T) {
 		t.Errorf("three leases of 40 ports have %d distinct ports", count)
 	}
 }
+
+func TestPortLeaseAvoidsThePortsOfNodes(t *testing.T) {
+	// The first port is that of a block's guard.
+	peerAddresses := []string{"alpha:10000", "alpha:10001", "alpha:10033"}
+	lease, err := leasePorts(PortRange{}, 40, peerAddresses...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lease.release()
+	addresses := slices.Clone(lease.addresses)
+	for _, guard := range lease.guards {
+		addresses = append(addresses, guard.Addr().String())
+	}
+	for _, peerAddress := range peerAddresses {
+		if slices.Contains(addresses, strings.Replace(peerAddress, "alpha", "127.0.0.1", 1)) {
+			t.Errorf("the lease has the port of %s", peerAddress)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -36,17 +37,23 @@ type portLease struct {
 	guards []net.Listener
 }
 
-// leasePorts reserves count free loopback addresses.
-func leasePorts(ports PortRange, count int) (*portLease, error) {
+// leasePorts reserves count free loopback addresses, on other ports than those of peerAddresses.
+func leasePorts(ports PortRange, count int, peerAddresses ...string) (*portLease, error) {
+	listen := func(port int) (net.Listener, error) {
+		if slices.ContainsFunc(peerAddresses, func(address string) bool { return strings.HasSuffix(address, ":"+strconv.Itoa(port)) }) {
+			return nil, fmt.Errorf("port %d belongs to a node", port)
+		}
+		return net.Listen("tcp", formatLoopbackAddress(port))
+	}
 	lease, ports := &portLease{}, cmp.Or(ports, defaultPorts)
 	for first := ports.First; first < ports.Last && len(lease.addresses) < count; first += portBlockSize {
-		guard, err := net.Listen("tcp", formatLoopbackAddress(first))
+		guard, err := listen(first)
 		if err != nil {
 			continue
 		}
 		lease.guards = append(lease.guards, guard)
 		for port := first + 1; port < min(first+portBlockSize, ports.Last+1) && len(lease.addresses) < count; port++ {
-			if probe, err := net.Listen("tcp", formatLoopbackAddress(port)); err == nil {
+			if probe, err := listen(port); err == nil {
 				probe.Close()
 				lease.addresses = append(lease.addresses, formatLoopbackAddress(port))
 			}

@@ -39,7 +39,7 @@ func (l *launcher) buildPlan() (err error) {
 		if l.plan.LocalNodes, l.plan.Addresses, err = l.Placement.assignNodes(s); err != nil {
 			return InputError{err}
 		}
-		l.ports, err = leasePorts(l.Ports, len(l.plan.LocalNodes)+1)
+		l.ports, err = leasePorts(l.Ports, len(l.plan.LocalNodes)+1, l.plan.Addresses...)
 	} else {
 		parameterLimit = recomputedParameterLimit
 		l.plan.LocalNodes, l.plan.Addresses = new(scenario.Set).ListBelow(s.Labs), make([]string, s.Labs)
