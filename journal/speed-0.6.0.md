@@ -9,3 +9,22 @@ One machine cannot answer that: 600 nodes saturate its 32 cores with updates of 
 
 **A second question for the same cluster size.** That run received 1.8 times the planned bytes, and its vote took 2.4 s, but its records show neither why. Which requests fetch the further bytes, which layer of the vote is slow,
 and how much CPU time is in the kernel? A build with a trace of the transfer, the nodes' debug logs and `perf` record that.
+
+Both runs used `600-ordinary-day.toml` of release 0.5.0, with `--scale 16 --setting round_period=54s --sample` and `GOMAXPROCS=2`. The first took **13.4 s**, as 0.5.0 does. The limit is 4.2 s.
+
+| Step of round 2; 561 nodes | 50% | 90% | Last | Cores | Download; upload | In fsync | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|
+| Publish | -2.6 | -1.7 | 0 | | | | | The scenario |
+| Closing | 0.9 | 1.0 | 1.2 | 0.33 | 89; 92% | 2% | 7% | A quorum's deadlines |
+| Pieces audited | 9.7 | 10.0 | 10.8 | 0.40 | 78; 77% | 15% | 13% | Chunks: 1.34 GB at true size, where 0.75 are planned |
+| Cut | 10.3 | 10.4 | 11.0 | 0.35 | 13; 12% | 2% | 58% | The last endorsements |
+| Results attested | 10.9 | 11.6 | 12.6 | 0.77 | 18; 23% | 2% | 23% | Mostly nothing |
+| Decision | 12.7 | 12.8 | 13.1 | | | | | Votes: 2.4 s after the cut, against 1.5 s in the round without updates |
+| Table and results held | 12.8 | 12.9 | 13.4 | 0.39 | 19; 19% | 1% | 54% | The votes and the last attestations |
+| Model | 13.2 | 13.3 | 13.5 | 0.27 | 0; 0% | 6% | 72% | A quorum's signatures |
+
+From its own publish, a lab had the model after 15.8 s, and the slowest 1% after 16.8 s. A node used 7.5 CPU-seconds, and received 7.7 MB of control traffic, which is not scaled and took 1 s of its link.
+Other tenants took 26% of the median host's busy time, and up to 65%. The last nodes of the audit and the cut all ran on one host.
+
+The traced run took 18.3 s, on other hosts, which lost 39% at the median and up to 81%. It lost three updates, all on hosts that lost 69% or more. Their labs were scheduled to publish within 3.5 s of the deadline, and not as advised.
+One published after the network's first deadline, one 0.1 s before it, and one not at all.
