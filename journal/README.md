@@ -61,6 +61,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [source-selection](source-selection.md) | Choosing sources by delivered rate |
 | [upload-window](upload-window.md) | Segments and the send window |
 | [withholding-receivers](withholding-receivers.md) | Receivers that acknowledge chunks and withhold them |
+| [early-attestations](early-attestations.md) | Attestations before the cut, and substitutes after it |
 | [overlapped-tail](overlapped-tail.md) | From the cut to the model |
 | [transport](transport.md) | Transport |
 | [lossy-paths](lossy-paths.md) | Long and lossy paths |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -14,12 +15,14 @@ import (
 const earlyPartChunks = minEarlyAggregateBytes / ChunkBytes / 4
 
 // reportEarlyStripes opens round 1, in which each full node stores its primary stripes of table before the cut.
-func (c *cluster) reportEarlyStripes(table certificate.Table) {
+func (c *cluster) reportEarlyStripes(table certificate.Table, isLarge bool) {
 	for creator, n := range c.listFullNodes() {
 		n.input(0, func() {
-			n.OpenRound(c.Now(), c.config, 1, c.layout)
+			if n.round == nil {
+				n.OpenRound(c.Now(), c.config, 1, c.layout)
+			}
 			n.SetSigning(c.Now(), 1, true)
-			n.SetEarlyStripes(c.Now(), 1, table, c.layout.GetPrimaryStripes(genesis.Creator(creator)))
+			n.SetEarlyStripes(c.Now(), 1, table, c.layout.GetPrimaryStripes(genesis.Creator(creator)), isLarge)
 		})
 	}
 }
@@ -30,9 +33,9 @@ func TestEarlyResultsTravelBeforeTheCut(t *testing.T) {
 		c := newCluster(t, 5, 4, stripeCount)
 		c.partChunkCount = earlyPartChunks
 		light, table := c.nodes[4], c.newTable(acceptedCount)
-		c.reportEarlyStripes(c.newTable(5))
+		c.reportEarlyStripes(c.newTable(5), true)
 		c.RunFor(5 * time.Second)
-		if n := c.nodes[0]; len(light.memory) != stripeCount || n.countNotes(gossip.NoteAttestation) > 0 || n.demand.Table != nil {
+		if n := c.nodes[0]; len(light.memory) != stripeCount || n.countNotes(gossip.NoteAttestation) != 1 || n.demand.Table != nil {
 			t.Fatalf("before the cut the light node has %d of %d parts, and node 0 the notes %v and the demand %+v", len(light.memory), stripeCount, n.notes, n.demand)
 		}
 		for creator, n := range c.listFullNodes() {
@@ -50,6 +53,54 @@ func TestEarlyResultsTravelBeforeTheCut(t *testing.T) {
 		if expected := stripeCount * earlyPartChunks * (6 - acceptedCount); fetchCount != expected || len(light.fetches) != expected {
 			t.Errorf("with %d accepts the light node has made %d calls at the decision and %d in all, expected %d", acceptedCount, fetchCount, len(light.fetches), expected)
 		}
+	}
+}
+
+// Each stripe has exactly the threshold of holders, so without the early attestation of node 0 its stripes would need a substitute.
+func TestHolderThatStopsBeforeItsCutHasAttested(t *testing.T) {
+	c := newCluster(t, 5, 4, 4)
+	table := c.newTable(5)
+	c.reportEarlyStripes(table, false)
+	c.RunFor(5 * time.Second)
+	for _, n := range c.nodes {
+		if len(n.fetches) > 0 {
+			t.Errorf("node %d has made %d calls for small results before its cut, expected none", n.id, len(n.fetches))
+		}
+	}
+	c.nodes[0].isDown = true
+	c.decideRound(0, table, "")
+	c.RunFor(5 * time.Second)
+	c.requireFinalized(1)
+}
+
+func TestEarlyTablesAreBounded(t *testing.T) {
+	c := newCluster(t, 10, 4, 4)
+	for acceptedCount := 10; acceptedCount > 3; acceptedCount-- {
+		c.reportEarlyStripes(c.newTable(acceptedCount), true)
+		c.RunFor(2 * time.Second)
+	}
+	if count := c.nodes[0].countNotes(gossip.NoteAttestation); count != maxEarlyTableCount {
+		t.Errorf("node 0 has attested %d tables, expected %d", count, maxEarlyTableCount)
+	}
+	if count := len(c.nodes[9].fetches); count != 4*partChunks {
+		t.Errorf("a light node has made %d calls, expected %d for the first table", count, 4*partChunks)
+	}
+}
+
+func TestEarlyAttestationsLeaveNotesForTheCut(t *testing.T) {
+	const stripeCount = 30
+	c := newCluster(t, 5, 4, stripeCount)
+	n, table := c.nodes[0], c.newTable(5)
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	n.SetSigning(c.Now(), 1, true)
+	for count := range stripeCount {
+		n.input(0, func() { n.SetEarlyStripes(c.Now(), 1, table, availability.GetAllStripes(count+1), false) })
+		c.RunFor(time.Second)
+	}
+	earlyCount := n.countNotes(gossip.NoteAttestation)
+	n.input(0, func() { n.ExpectTable(c.Now(), 1, table) })
+	if c.RunFor(time.Second); n.countNotes(gossip.NoteAttestation) != earlyCount+1 {
+		t.Errorf("the node has %d notes before its cut and %d after it, expected one more", earlyCount, n.countNotes(gossip.NoteAttestation))
 	}
 }
 

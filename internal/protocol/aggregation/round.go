@@ -17,6 +17,9 @@ const maxSpeculativeNotes = 16
 // maxSpeculativeBytes does the same for gossip.MaxStreamBytes, because each restart can override the attestation of the decided table.
 const maxSpeculativeBytes = gossip.MaxStreamBytes / 4
 
+// maxEarlyTableCount bounds the computations that faulty labs can waste before the cut.
+const maxEarlyTableCount = 3
+
 // round is a full node's state in the open round.
 type round struct {
 	config    *genesis.Config
@@ -30,11 +33,14 @@ type round struct {
 	// primaryStripes are those for which the node is needed even if nothing fails.
 	primaryStripes availability.StripeSet
 
-	// table is the early table, then the expected one, and that of decision once that is set. It is nil before any is known.
+	// table is an early table, then the expected one, and that of decision once that is set. It is nil before any is known.
 	table certificate.Table
-	// isEarly is true for the first of those, whose results the node announces, but neither attests nor fetches pieces for.
-	isEarly  bool
-	decision *certificate.DecisionStatement
+	// isEarly is true for the first of those, for which the node fetches no pieces. There have been earlyTableCount of them.
+	isEarly         bool
+	earlyTableCount int
+	// isWithheld says that the node neither announces nor downloads the results of its early table.
+	isWithheld bool
+	decision   *certificate.DecisionStatement
 	// session is the one that decision names for the node's key.
 	session certificate.Session
 	// rollback is the model to which decision returns, or nil.
@@ -113,15 +119,20 @@ func (m *Machine) isModelSigner() bool {
 	return r.isSigning && r.decision != nil && (m.options.MaySignModel == nil || m.options.MaySignModel(r.session))
 }
 
-// SetEarlyStripes reports, before the cut, the stripes of which the node stores every piece that table accepts. Their results
-// then travel while the slowest labs still upload the other stripes. Only the first table counts (journal/fragments.md).
-func (m *Machine) SetEarlyStripes(now time.Duration, number uint64, table certificate.Table, stripes availability.StripeSet) {
+// SetEarlyStripes reports, before the cut, the stripes of which the node stores every piece that table accepts. Their
+// attestations then travel with the last endorsements. Only the first maxEarlyTableCount tables count (journal/early-attestations.md).
+// If isLarge, the results of the first table also travel while the slowest labs still upload. A wrong table then costs every node a download.
+func (m *Machine) SetEarlyStripes(now time.Duration, number uint64, table certificate.Table, stripes availability.StripeSet, isLarge bool) {
 	r := m.findRound(now, number)
-	if r != nil && r.table == nil {
-		r.setTable(table)
-		r.isEarly = true
+	if r == nil || r.table != nil && !r.isEarly {
+		return
 	}
-	if r != nil && r.isEarly && slices.Equal(table, r.table) {
+	if !slices.Equal(table, r.table) && r.earlyTableCount < maxEarlyTableCount {
+		r.setTable(table)
+		r.isEarly, r.earlyTableCount = true, r.earlyTableCount+1
+		r.isWithheld = !isLarge || r.earlyTableCount > 1
+	}
+	if slices.Equal(table, r.table) {
 		m.SetCompleteStripes(now, number, stripes)
 	}
 }
@@ -190,7 +201,7 @@ func (r *round) addAttestation(note gossip.Note) bool {
 
 // setTable keeps the results if table accepts the same updates as its predecessor.
 func (r *round) setTable(table certificate.Table) {
-	r.table, r.isEarly = table, false
+	r.table, r.isEarly, r.isWithheld = table, false, false
 	message := signing.NewMessage("accepted", r.config.NetworkID)
 	for _, participant := range table.Accepted() {
 		message = message.Uint32(uint32(participant)).Hash(table[participant].PayloadHash)
@@ -234,8 +245,15 @@ func (m *Machine) advanceResults() {
 		m.advanceInterruptedRound()
 		return
 	}
-	if r.computing == 0 && !r.isEarly {
+	if r.computing == 0 {
 		m.attestResults()
+	}
+	if r.isWithheld {
+		for index := range r.computed.indexes.All() {
+			m.require(newPart(r.number, index, r.computed.values[index]), reasonAnnounced)
+		}
+		m.startComputation(r.complete &^ r.computed.indexes)
+		return
 	}
 	// An overridden part stays in memory, because its root may replace the attested one.
 	for index := range (r.computed.indexes & r.attested.indexes).All() {
@@ -332,7 +350,11 @@ func (m *Machine) HandlePart(now time.Duration, job *Computation, index int, roo
 // needs no attestation: every full node computes it.
 func (m *Machine) attestResults() {
 	r := m.round
-	maySpeculate := r.noteCount < maxSpeculativeNotes && r.noteBytes < maxSpeculativeBytes
+	maxCount, maxBytes := maxSpeculativeNotes, maxSpeculativeBytes
+	if r.isEarly {
+		maxCount, maxBytes = maxCount/2, maxBytes/2
+	}
+	maySpeculate := r.noteCount < maxCount && r.noteBytes < maxBytes
 	if !r.isSigning || r.indexes.Count() == 1 || (r.decision == nil && !maySpeculate) {
 		return
 	}

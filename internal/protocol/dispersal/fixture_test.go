@@ -46,6 +46,7 @@ type fakeConsensus struct {
 }
 
 func (c *fakeConsensus) GetTimely() lattice.Bits                { return c.timely }
+func (c *fakeConsensus) GetAcceptable() lattice.Bits            { return c.resolved }
 func (c *fakeConsensus) GetResolved() lattice.Bits              { return c.resolved }
 func (c *fakeConsensus) CountApprovals(genesis.Participant) int { return c.approvalCount }
 func (c *fakeConsensus) IsContested(genesis.Participant) bool   { return false }
@@ -95,6 +96,7 @@ type fixture struct {
 	abandoned                    []genesis.Participant
 	reveals                      []Key
 	complete                     availability.StripeSet
+	early                        EarlyStripes
 	noteCount, verdictFlushCount int
 }
 
@@ -181,6 +183,9 @@ func (f *fixture) collectOutput() {
 	f.abandoned = append(f.abandoned, ready.Abandoned...)
 	if ready.Complete != nil {
 		f.complete = *ready.Complete
+	}
+	if ready.Early != nil {
+		f.early = *ready.Early
 	}
 	if ready.FlushVerdicts {
 		f.verdictFlushCount++

@@ -65,8 +65,8 @@ type holders struct {
 	relayed []update.ChunkSet
 	// demand is set from the cut on.
 	demand *demand
-	// earlyStripes is the last EarlyStripes.Complete.
-	earlyStripes availability.StripeSet
+	// early is the last Ready.Early.
+	early EarlyStripes
 }
 
 // endorsedCount is a creator's progress by its endorsements, and the median holder's when that last rose.

@@ -31,6 +31,7 @@ const (
 type Consensus interface {
 	GetTimely() lattice.Bits
 	GetResolved() lattice.Bits
+	GetAcceptable() lattice.Bits
 	SetAuditLoad(inputs lattice.Bits, latency time.Duration)
 	CountApprovals(participant genesis.Participant) int
 	CountRefusals(participant genesis.Participant) int
@@ -331,7 +332,7 @@ func (r *Round) runTimers(now time.Duration) {
 		r.downloads.requestChunks(now)
 		r.audits.advanceAudit(now)
 		r.holders.reportCompleteStripes()
-		r.holders.reportEarlyStripes()
+		r.reportEarlyStripes()
 	}
 	r.lastStep = now
 	if r.uploads.sendSegments(now) {

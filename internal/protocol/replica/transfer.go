@@ -124,7 +124,7 @@ func (r *Replica) advanceDispersal() {
 		round.consensus.Abandon(r.now, participant)
 	}
 	if early := ready.Early; early != nil {
-		r.aggregation.SetEarlyStripes(r.now, round.Round, early.Table, early.Complete)
+		r.aggregation.SetEarlyStripes(r.now, round.Round, early.Table, early.Complete, early.IsLarge)
 	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)

@@ -1,0 +1,42 @@
+package dispersal
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+func (f *fixture) requireEarly(complete availability.StripeSet, accepted ...genesis.Participant) {
+	f.t.Helper()
+	if f.early.Complete != complete || !slices.Equal(f.early.Table.Accepted(), accepted) {
+		f.t.Fatalf("the early table accepts %v with the stripes %#x, expected %v and %#x", f.early.Table.Accepted(), f.early.Complete, accepted, complete)
+	}
+}
+
+func TestEarlyTableWaitsForAnUpdateUntilItStalls(t *testing.T) {
+	f, _ := newHolder(t)
+	labs := f.listLightLabs(3)
+	f.closeRound(labs...)
+	f.storeChunks(primaryChunks, labs[:2]...)
+	f.advance(2 * time.Second)
+	f.requireEarly(0)
+	f.advance(3 * time.Second)
+	f.requireEarly(availability.StripeSet(primaryChunks), labs[:2]...)
+}
+
+func TestEarlyTableOmitsRefusedUpdatesUnlessTheyAreAcceptable(t *testing.T) {
+	f, _ := newHolder(t)
+	labs := f.listLightLabs(3)
+	f.closeRound(labs...)
+	f.storeChunks(primaryChunks, labs...)
+	f.advance(time.Second)
+	f.requireEarly(availability.StripeSet(primaryChunks), labs...)
+	f.dag.resolved.Add(lattice.Slot(labs[0]))
+	f.dag.refusers = make([]genesis.Creator, f.Layout.GetReplicationFactor()/2+1)
+	f.advance(time.Second)
+	f.requireEarly(availability.StripeSet(primaryChunks), labs[0])
+}
