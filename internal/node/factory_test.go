@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"io"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -12,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // testFactory makes a node deviate in the ways that its fields describe. Each may be nil.
@@ -22,6 +24,8 @@ type testFactory struct {
 	alterCertificates func(genesis.Participant, []*nodepb.RoundCertificates)
 	aggregatesWrongly func(round uint64) bool
 	corruptsBlobs     func() bool
+	// aggregationStart delays every read of the aggregation until it is closed.
+	aggregationStart <-chan struct{}
 }
 
 func (f testFactory) editOptions(options *node.Options) { options.Factory = f }
@@ -39,10 +43,23 @@ func (f testFactory) NewCatchUp(now time.Duration, options catchup.Options) repl
 }
 
 func (f testFactory) NewPieceSource(chunks *chunkstore.Store) modelstore.Pieces {
+	if f.aggregationStart != nil {
+		return delayedPieces{chunks, f.aggregationStart}
+	}
 	if f.aggregatesWrongly == nil {
 		return chunks
 	}
 	return adversary.WrongResults{Pieces: chunks, StartAttack: f.aggregatesWrongly}
+}
+
+type delayedPieces struct {
+	modelstore.Pieces
+	start <-chan struct{}
+}
+
+func (p delayedPieces) OpenPiece(round uint64, participant genesis.Participant, payloadHash signing.Hash, stripe int) (io.ReaderAt, error) {
+	<-p.start
+	return p.Pieces.OpenPiece(round, participant, payloadHash, stripe)
 }
 
 func (f testFactory) NewBlobServer(models *modelstore.Store) transport.CallHandler {

@@ -50,14 +50,18 @@ func flipBits(t *testing.T, disk store.FS, name string, stride int) {
 }
 
 // startWithPayloadDamage starts every lab. At the first cut, which follows the endorsements, every stored chunk of victims is damaged.
+// No node aggregates before that.
 func startWithPayloadDamage(t *testing.T, w *nodetest.Network, victims []*nodetest.Lab) {
+	damaged := make(chan struct{})
 	damagePayloads := sync.OnceFunc(func() {
+		defer close(damaged)
 		for _, victim := range victims {
 			flipBits(t, victim.Disk, node.PayloadDirectory+"/1", 199)
 		}
 	})
 	for _, lab := range w.Labs {
 		lab.Start(func(options *node.Options) {
+			options.Factory = testFactory{aggregationStart: damaged}
 			observe := options.Observer
 			options.Observer = func(event node.Event) {
 				if event.Kind == node.EventCut {

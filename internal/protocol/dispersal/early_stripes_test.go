@@ -12,7 +12,7 @@ import (
 
 func (f *fixture) requireEarly(complete availability.StripeSet, accepted ...genesis.Participant) {
 	f.t.Helper()
-	if f.early.Complete != complete || !slices.Equal(f.early.Table.Accepted(), accepted) {
+	if f.early.Complete != complete || !slices.Equal(f.early.Table.Accepted(), slices.Sorted(slices.Values(accepted))) {
 		f.t.Fatalf("the early table accepts %v with the stripes %#x, expected %v and %#x", f.early.Table.Accepted(), f.early.Complete, accepted, complete)
 	}
 }
