@@ -22,6 +22,7 @@ func TestEarlyTableWaitsForAnUpdateUntilItStalls(t *testing.T) {
 	labs := f.listLightLabs(3)
 	f.closeRound(labs...)
 	f.storeChunks(primaryChunks, labs[:2]...)
+	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.advance(2 * time.Second)
 	f.requireEarly(0)
 	f.advance(3 * time.Second)
