@@ -121,6 +121,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [upgrade](upgrade.md) | One new protocol version |
 | [routine-votes](routine-votes.md) | Recipes, long proposals and delegation |
 | [surviving-proposals](surviving-proposals.md) | Proposals that survive other votes |
+| [approved-changes-are-final](approved-changes-are-final.md) | The one rule for approvals beside a change that has its quorum |
 | [api-limits](api-limits.md) | Limits of the HTTP API |
 | [api-tokens](api-tokens.md) | Three API tokens |
 | [status-page](status-page.md) | The status page |

@@ -124,7 +124,7 @@ type rosterProposeCommand struct {
 	Set          map[string]string               `placeholder:"KEY=VALUE" help:"Change a setting, such as round_period=3m, or state=paused, running or ended. Repeatable."`
 	Recipe       string                          `placeholder:"FILE" help:"Replace the recipe by this text file, or by that of this Hugging Face directory."`
 	RecipeRound  uint64                          `placeholder:"ROUND" help:"The first round of --recipe (default: the round after the vote)."`
-	Cancel       []signing.Hash                  `placeholder:"DIGEST" help:"End a pending proposal."`
+	Cancel       []signing.Hash                  `placeholder:"DIGEST" help:"End a proposal that has no quorum yet."`
 	Description  string                          `placeholder:"TEXT" help:"Tell the approvers why."`
 	clientFlags
 	outputFlags

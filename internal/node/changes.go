@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -127,14 +128,22 @@ func (n *Node) checkUnbans(amendment string) error {
 	return nil
 }
 
+func (n *Node) checkAgreed(change certificate.Change) error {
+	if err := n.proposals.CheckAgreed(change); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	return nil
+}
+
 func (n *Node) approveChange(ctx context.Context, change certificate.Change) (certificate.Change, error) {
 	if err := n.checkUnbans(change.Amendment); err != nil {
 		return change, err
 	}
-	if err := n.proposals.CheckAgreed(change); err != nil {
-		return change, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	if err := n.checkAgreed(change); err != nil {
+		return change, err
 	}
-	if err := n.pinRollbackTarget(ctx, change.Amendment); err != nil {
+	// Another proposal can get its quorum while the pin waits for a checkpoint.
+	if err := cmp.Or(n.pinRollbackTarget(ctx, change.Amendment), n.checkAgreed(change)); err != nil {
 		return change, err
 	}
 	return callOnLoop(ctx, n, func(l *loop) (certificate.Change, error) { return l.signApproval(change, n.GetConfig()) })

@@ -127,7 +127,8 @@ func (f *delegateFollower) followDelegate() {
 		return
 	}
 	// A round agrees on one change, so a delegate that always had one with a quorum could postpone any other.
-	if len(n.proposals.ListAgreed()) > 0 {
+	// It could also have every conflicting approval refused, so the first round after a change is left to the operators.
+	if len(n.proposals.ListAgreed()) > 0 || config.FirstRound > max(n.chain.GetHead().CertifiedRound, 1) {
 		return
 	}
 	if current != f.previous || config != f.previousConfig {
@@ -138,19 +139,19 @@ func (f *delegateFollower) followDelegate() {
 	slices.SortStableFunc(unanswered, func(a, b certificate.Change) int { return len(b.Approvals.Signatures) - len(a.Approvals.Signatures) })
 	for _, change := range unanswered {
 		digest := change.Digest(config.NetworkID)
-		if f.uncovered[digest] = f.uncovered[digest] || !n.isRoutine(current, config, change.Amendment); !f.uncovered[digest] {
+		if f.uncovered[digest] = f.uncovered[digest] || !n.isRoutine(current, config, change); !f.uncovered[digest] {
 			n.approveForDelegate(change, current, config)
 			return
 		}
 	}
 }
 
-// isRoutine reports whether current covers amendment, and every pending proposal that amendment would end.
-// The same holds for a proposal whose values amendment overwrites, but only if the node has approved it, or one faulty node could block the delegate.
-func (n *Node) isRoutine(current *delegation.Delegation, config *genesis.Config, amendment string) bool {
-	next, err := config.Preview(amendment)
-	return err == nil && current.Covers(config, amendment) && n.checkUnbans(amendment) == nil && !slices.ContainsFunc(n.GetProposals(), func(other certificate.Change) bool {
-		isAffected := proposals.FindConflict(next, other) != nil || n.hasApproved(other) && proposals.DependsOnOrder(config, amendment, other.Amendment)
+// isRoutine reports whether current covers change, and every pending proposal that change would end. The same holds for one whose approvals
+// the nodes would refuse once change has its quorum, but only if the node has approved it, or one faulty node could block the delegate.
+func (n *Node) isRoutine(current *delegation.Delegation, config *genesis.Config, change certificate.Change) bool {
+	next, err := config.Preview(change.Amendment)
+	return err == nil && current.Covers(config, change.Amendment) && n.checkUnbans(change.Amendment) == nil && !slices.ContainsFunc(n.GetProposals(), func(other certificate.Change) bool {
+		isAffected := proposals.FindConflict(next, other) != nil || n.hasApproved(other) && proposals.CheckIndependent(config, other, change) != nil
 		return isAffected && !current.Covers(config, other.Amendment)
 	})
 }

@@ -188,7 +188,7 @@ func TestDelegateNeitherEndsNorPostponesAVoteOutsideItsScope(t *testing.T) {
 		delegateTo(w, 0, delegation.Timing, w.Labs[1:3]...)
 		replacement := proposeAndSpread(w, fmt.Sprintf("replace_key = [{participant = 0, public_key = %q}]", testnetwork.NewKey(9).Public()), w.Labs[3], w.Labs[1])
 		proposeAndSpread(w, "set_member = [{participant = 0, capacity_mbit = 999}]", delegate)
-		runRounds(w, 2, 2)
+		runRounds(w, 2, 3) // A delegator signs nothing in the first round after a change.
 		if capacity := w.Labs[2].GetConfig().CapacityMbit(0); capacity != 999 || !hasApproval(w, w.Labs[1], replacement) {
 			t.Fatalf("the capacity is %v and the proposals are %v, expected 999 and the replacement", capacity, w.Labs[1].GetProposals())
 		}
@@ -288,4 +288,39 @@ func TestDelegatorDoesNotOverwriteAProposalThatItHasApproved(t *testing.T) {
 			t.Errorf("the proposals are %v, expected an approval of the last one by lab 2 and none by lab 1", other.GetProposals())
 		}
 	})
+}
+
+// See journal/bugs/bug-delegate-blocks-approvals.md.
+func TestRoutineProposalsDelayAVoteByAtMostOneChange(t *testing.T) {
+	for name, test := range map[string]struct{ routine, vote string }{
+		"repeated setting": {"settings = {link_mbit = %d.0, straggler_timeout = '6s'}", "settings.straggler_timeout = '10m'"},
+		"changed setting":  {"settings.straggler_timeout = '6%dms'", "settings.straggler_timeout = '10m'"},
+		"removal":          {"set_member = [{participant = 0, capacity_mbit = %d}]", "remove = [0]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				w.RunRound(1)
+				delegate, voters := w.Labs[0], w.Labs[1:]
+				delegateTo(w, 0, delegation.Timing, voters...)
+				proposeAndSpread(w, fmt.Sprintf(test.routine, 901), delegate)
+				if _, err := voters[0].Propose(w.Context, test.vote); !strings.Contains(fmt.Sprint(err), "has its quorum") {
+					t.Fatalf("the error is %v, expected one that names the routine change", err)
+				}
+				w.RunRound(2)
+				// Two voters approve in round 3, and one in each later round. The delegate precedes each of them.
+				for index, voter := range voters {
+					proposeAndSpread(w, fmt.Sprintf(test.routine, 902+index), delegate)
+					proposeAndSpread(w, test.vote, voter)
+					if index > 0 {
+						w.RunRound(uint64(index + 2))
+					}
+				}
+				config := voters[0].GetConfig()
+				if _, err := config.Preview(test.vote); err == nil {
+					t.Errorf("the settings are %+v and the full nodes %v, expected the result of %q", config.Settings, config.FullNodes, test.vote)
+				}
+			})
+		})
+	}
 }

@@ -8,6 +8,10 @@ Status: fixed
 
 **Cause.** Version 6 ranks the end after every other approved change, also after one that it cancels.
 
-**Fix.** A node refuses such a proposal, and says to cancel in a separate one first.
+**A first fix** refused such a proposal, and advised a separate cancellation. The next tester showed that this lost too, without a warning, in 3 of 3 runs in which its digest was the larger one.
 
-**Test.** `TestOnlyAChangeThatCanPrecedeAnApprovedOneMayCancelIt`.
+**Fix.** A node refuses every cancellation of a proposal that has its quorum: [approved changes are final](../approved-changes-are-final.md).
+
+**Test.** `TestOnlyAProposalWithoutAQuorumCanBeCancelled`.
+
+**Cost.** Such a cancellation used to succeed if another change occupied the open round, and its digest was the smaller one.

@@ -1,6 +1,7 @@
 package proposals
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -21,8 +22,8 @@ func FindConflict(next *genesis.Config, later certificate.Change) *genesis.Confl
 	return conflict
 }
 
-// CheckAgreed returns an error if change and a proposal that has a quorum may not both take effect, or overwrite each other. A cancellation is exempt
-// unless it ranks last.
+// CheckAgreed returns an error unless change and the proposals that have a quorum all take effect, with one result, in whichever order
+// the rounds agree on them. The open round may have agreed on any of those already, so none can be cancelled.
 func (p *Pool) CheckAgreed(change certificate.Change) error {
 	config, agreed := p.getConfig(), p.ListAgreed()
 	next, err := config.Preview(change.Amendment)
@@ -38,27 +39,54 @@ func (p *Pool) CheckAgreed(change certificate.Change) error {
 	}
 	for _, other := range agreed {
 		digest := other.Digest(config.NetworkID)
-		otherNext, err := config.Preview(other.Amendment)
-		isCancelled := slices.Contains(amendment.Cancel, digest)
-		if err == nil && isCancelled && certificate.IsRankedLast(config, next) && !certificate.IsRankedLast(config, otherNext) {
-			return fmt.Errorf("proposal %s has its quorum, and would take effect before this one could cancel it; cancel it in a separate proposal first", digest)
+		if slices.Contains(amendment.Cancel, digest) {
+			return fmt.Errorf("proposal %s has its quorum, so it can no longer be cancelled; reverse it once it has taken effect", digest)
 		}
-		if err != nil || isCancelled {
-			continue
-		}
-		if conflict := FindConflict(otherNext, change); conflict != nil {
-			return fmt.Errorf("proposal %s has its quorum, and would end this one: it %s; propose this one again once that has taken effect", digest, conflict.Reason)
+		if err := CheckIndependent(config, change, other); err != nil {
+			return fmt.Errorf("proposal %s has its quorum, and %w; propose this one again once that has taken effect", digest, err)
 		}
 		if certificate.IsRankedLast(config, next) {
 			if err := checkQuorumSurvives(config, other, agreed); err != nil {
 				return err
 			}
-		} else if conflict := FindConflict(next, other); conflict != nil {
-			return fmt.Errorf("this proposal could end proposal %s, which has its quorum: it %s; propose it again once that has taken effect", digest, conflict.Reason)
 		}
-		if DependsOnOrder(config, change.Amendment, other.Amendment) {
-			return fmt.Errorf("proposal %s has its quorum, and gives another value to something that this one sets; propose this one again once that has taken effect", digest)
+	}
+	return checkWeightRemains(config, change, agreed)
+}
+
+// checkWeightRemains returns an error if change is invalid after those of agreed that add no weight. Three changes can take the
+// weight of all labs, although no two do.
+func checkWeightRemains(config *genesis.Config, change certificate.Change, agreed []certificate.Change) error {
+	for _, other := range agreed {
+		if next, err := config.Preview(other.Amendment); err == nil && next.TotalWeight() <= config.TotalWeight() {
+			config = next
 		}
+	}
+	if _, err := config.Preview(change.Amendment); err != nil {
+		return fmt.Errorf("the proposals that have their quorum would together make this one invalid: %w", err)
+	}
+	return nil
+}
+
+// CheckIndependent returns an error if one of two proposals can end the other or overwrite a value of it. The subject of its text is other.
+// It assumes that other has its quorum first, so that it precedes a change that ranks last.
+func CheckIndependent(config *genesis.Config, change, other certificate.Change) error {
+	next, err := config.Preview(change.Amendment)
+	otherNext, otherErr := config.Preview(other.Amendment)
+	if err := cmp.Or(err, otherErr); err != nil {
+		return err
+	}
+	if conflict := FindConflict(otherNext, change); conflict != nil {
+		return fmt.Errorf("would end this one: it %s", conflict.Reason)
+	}
+	if certificate.IsRankedLast(config, next) {
+		return nil
+	}
+	if conflict := FindConflict(next, other); conflict != nil {
+		return fmt.Errorf("this one could end it: it %s", conflict.Reason)
+	}
+	if dependsOnOrder(config, change.Amendment, other.Amendment) {
+		return errors.New("gives another value to something that this one sets")
 	}
 	return nil
 }
@@ -78,9 +106,9 @@ func checkQuorumSurvives(config *genesis.Config, change certificate.Change, agre
 	return nil
 }
 
-// DependsOnOrder reports whether two amendments of config can both take effect, and the later one overwrites a value of the earlier one.
+// dependsOnOrder reports whether two amendments of config can both take effect, and the later one overwrites a value of the earlier one.
 // The participant numbers of added members do not count.
-func DependsOnOrder(config *genesis.Config, first, second string) bool {
+func dependsOnOrder(config *genesis.Config, first, second string) bool {
 	previewBoth := func(earlier, later string) (final *genesis.Config) {
 		if next, err := config.Preview(earlier); err == nil && !next.EndsAllProposals() {
 			final, _ = next.Preview(later)

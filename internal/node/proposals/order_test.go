@@ -83,6 +83,7 @@ func TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange(t *testing.T) {
 		"repeated present value":    {6, []string{rate + "settings.state = 'running'"}, "settings.state = 'paused'", "another value"},
 		"one value twice":           {6, []string{rate + formatWeight(1, 2)}, rate + formatWeight(2, 2), ""},
 		"two additions":             {6, []string{formatAdd(20)}, formatAdd(21), ""},
+		"no weight remains":         {6, []string{formatWeight(0, 0), formatWeight(1, 0), formatWeight(2, 0)}, formatWeight(3, 0), "together"},
 		"end after approver's key":  {6, []string{formatKey(2), rollback}, end, "loses it"},
 		"end after a larger quorum": {6, []string{formatAdd(20), rollback}, end, "loses it"},
 		"end after another key":     {6, []string{formatKey(3), rollback}, end, ""},
@@ -107,19 +108,18 @@ func TestCheckAgreedRefusesExactlyWhatEndangersAnApprovedChange(t *testing.T) {
 }
 
 // See journal/bugs/bug-end-ignores-its-cancellation.md.
-func TestOnlyAChangeThatCanPrecedeAnApprovedOneMayCancelIt(t *testing.T) {
+func TestOnlyAProposalWithoutAQuorumCanBeCancelled(t *testing.T) {
 	network, rollback := testnetwork.New(4, 4), fmt.Sprintf("rollback = {round = 0, model_hash = '%064d'}", 1)
 	config := network.Config
 	pool, _ := Load(memoryfs.New(), config)
-	addApprovals(t, pool, network, rollback, 0, 1, 2)
-	digest := pool.ListAgreed()[0].Digest(config.NetworkID)
-	for state, isRefused := range map[string]bool{"paused": false, "ended": true} {
-		amendment := fmt.Sprintf("cancel = ['%s']\nsettings.state = '%s'", digest, state)
-		if _, err := config.Preview(amendment); err != nil {
-			t.Fatal(err)
-		}
-		if err := pool.CheckAgreed(certificate.Change{ConfigDigest: config.Digest, Amendment: amendment}); (err != nil) != isRefused {
-			t.Errorf("state %s: the error is %v, expected a refusal: %t", state, err, isRefused)
+	for signer := range genesis.Participant(config.Quorum()) {
+		digest := addApprovals(t, pool, network, rollback, signer).Digest(config.NetworkID)
+		hasQuorum := int(signer)+1 == config.Quorum()
+		for _, rest := range []string{"", "settings.state = 'paused'", "settings.state = 'ended'"} {
+			err := pool.CheckAgreed(certificate.Change{ConfigDigest: config.Digest, Amendment: fmt.Sprintf("cancel = ['%s']\n%s", digest, rest)})
+			if (err != nil) != hasQuorum || hasQuorum && !strings.Contains(err.Error(), "can no longer be cancelled") {
+				t.Errorf("%d approvals, %q: the error is %v, expected a refusal: %t", signer+1, rest, err, hasQuorum)
+			}
 		}
 	}
 }
