@@ -73,8 +73,8 @@ type results struct {
 	retryAt     time.Duration
 	// unsupplied are the parts with a known root whose download has had no chunk for CallTimeout, nor has any other.
 	unsupplied availability.StripeSet
-	// parts is the aggregate, while the node holds all of it.
-	parts []Blob
+	// parts is the aggregate, while the node holds all of it. awaitedParts is the aggregate while the node has only all of its roots.
+	parts, awaitedParts []Blob
 }
 
 // OpenRound starts a round on a full node of config, and replaces the open one.
@@ -273,9 +273,11 @@ func (m *Machine) advanceResults() {
 			r.unsupplied = r.unsupplied.With(index)
 		}
 	}
-	r.parts = nil
+	r.parts, r.awaitedParts = nil, nil
 	if active == r.indexes {
 		r.parts = ListParts(r.number, roots.values[:active.Count()])
+	} else if roots.indexes == r.indexes {
+		r.awaitedParts = ListParts(r.number, roots.values[:r.indexes.Count()])
 	}
 	if r.number <= m.certifiedRound {
 		m.setDemand(0)
