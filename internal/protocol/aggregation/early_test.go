@@ -75,15 +75,16 @@ func TestHolderThatStopsBeforeItsCutHasAttested(t *testing.T) {
 
 func TestEarlyTablesAreBounded(t *testing.T) {
 	c := newCluster(t, 10, 4, 4)
+	c.partChunkCount = earlyPartChunks
 	for acceptedCount := 10; acceptedCount > 3; acceptedCount-- {
 		c.reportEarlyStripes(c.newTable(acceptedCount), true)
-		c.RunFor(2 * time.Second)
+		c.RunFor(5 * time.Second)
 	}
 	if count := c.nodes[0].countNotes(gossip.NoteAttestation); count != maxEarlyTableCount {
 		t.Errorf("node 0 has attested %d tables, expected %d", count, maxEarlyTableCount)
 	}
-	if count := len(c.nodes[9].fetches); count != 4*partChunks {
-		t.Errorf("a light node has made %d calls, expected %d for the first table", count, 4*partChunks)
+	if count := len(c.nodes[9].fetches); count != 4*earlyPartChunks {
+		t.Errorf("a light node has made %d calls, expected %d for the first table", count, 4*earlyPartChunks)
 	}
 }
 
