@@ -24,6 +24,10 @@ const spareFileName = "spare"
 // A chunk file of which a round uses less than 80% shrinks by 1/shrinkDivisor.
 const shrinkDivisor = 16
 
+// writeBehindBytes is the amount of received segments from which an fsync starts. No audit precedes the closing, and the
+// kernel keeps dirty pages for 30 s, so the first verdict would otherwise wait for the whole transfer to be written.
+const writeBehindBytes = 16 << 20
+
 const readRetryInterval = 5 * time.Second
 
 // errReadableAgain is reported as a disk failure, after which the node opens the round again and so recovers the segments.
@@ -38,6 +42,8 @@ type chunkFile struct {
 	slotBytes int
 	// slotCount counts the allocated slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
+	// unsyncedBytes have been received since the last fsync started.
+	unsyncedBytes atomic.Int64
 	// unreadableOffsets holds the slots that recoverSegments could not read.
 	unreadableOffsets []int64
 
@@ -58,6 +64,7 @@ func (r *Round) syncWrites(writeCount int64) error {
 	f.syncLock <- struct{}{}
 	defer func() { <-f.syncLock }()
 	if f.syncError == nil && f.syncedCount < writeCount {
+		f.unsyncedBytes.Store(0)
 		f.syncedCount = f.writeCount.Load()
 		f.allocationLock <- struct{}{}
 		writtenSlotCount := f.slotCount.Load()
@@ -70,6 +77,14 @@ func (r *Round) syncWrites(writeCount int64) error {
 		}
 	}
 	return f.syncError
+}
+
+// writeBehind counts a completed write, and starts an fsync if that has reached writeBehindBytes. At most one such fsync waits.
+func (r *Round) writeBehind(byteCount int) {
+	if total := r.file.unsyncedBytes.Add(int64(byteCount)); total >= writeBehindBytes && total-int64(byteCount) < writeBehindBytes {
+		writeCount := r.file.writeCount.Add(1)
+		r.users.Go(func() { r.reportFailure(r.syncWrites(writeCount)) })
+	}
 }
 
 func (s *Store) getFileName(round uint64) string {

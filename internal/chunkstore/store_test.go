@@ -135,6 +135,21 @@ func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
 	})
 }
 
+func TestReceivedSegmentsAreSyncedBeforeTheirAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parameterCount = 3 * writeBehindBytes
+		f := newFixture(t, memoryfs.New(), 1, parameterCount)
+		for _, frame := range f.payload.Frames {
+			f.require(f.receive(frame))
+			synctest.Wait()
+		}
+		durableBytes := newFixture(t, f.disk.CrashClone(nil), 1, parameterCount).ListStored()[f.payload.ID].Count() * f.ChunkBytes
+		if minBytes := writeBehindBytes - f.ChunkBytes; durableBytes < minBytes {
+			t.Errorf("%d bytes are durable without an audit, expected at least %d", durableBytes, minBytes)
+		}
+	})
+}
+
 func TestRestartAfterAFailedSyncEndorsesOnlyDurablePieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, memoryfs.New(), 1, 3_000_000)
