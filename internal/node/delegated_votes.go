@@ -17,6 +17,9 @@ import (
 // delegationPollInterval is the longest time for which a node holds its delegate's approval before it adds its own.
 const delegationPollInterval = time.Second
 
+// A revocation waits for at most revocationTimeout until the peers have recorded it, and tests that every revocationPollInterval.
+const revocationTimeout, revocationPollInterval = 15 * time.Second, 20 * time.Millisecond
+
 // GetDelegation returns the delegation in force, or nil.
 func (n *Node) GetDelegation() *delegation.Delegation {
 	if current, head := n.delegation.Load(), n.chain.GetHead(); current.IsInForce(head.Config, head.GetConfig) {
@@ -45,20 +48,38 @@ func (n *Node) Delegate(ctx context.Context, delegate genesis.Participant, scope
 // RevokeDelegation returns once the node signs no further approval for its delegate. Earlier approvals stand.
 func (n *Node) RevokeDelegation(ctx context.Context) error { return n.replaceDelegation(ctx, nil) }
 
-// replaceDelegation ends the previous delegation of the running process even if the disk fails.
+// replaceDelegation ends the previous delegation of the running process even if the disk fails. It then registers a new session, so that
+// no snapshot of the data directory can bring that delegation back.
 func (n *Node) replaceDelegation(ctx context.Context, next *delegation.Delegation) error {
-	_, err := callOnLoop(ctx, n, func(l *loop) (none struct{}, _ error) {
+	isRevocation, err := callOnLoop(ctx, n, func(l *loop) (bool, error) {
 		if next != nil {
 			next.EarlierLosses = l.replica.ListLosses()
 		}
-		n.delegation.Store(nil)
+		isRevocation := n.delegation.Swap(nil) != nil || next == nil
 		if err := delegation.Save(n.options.FS, next); err != nil {
-			return none, fmt.Errorf("store the delegation; the previous one may return at a restart: %w", err)
+			return false, fmt.Errorf("store the delegation; the previous one may return at a restart: %w", err)
 		}
-		n.delegation.Store(next)
-		return none, nil
+		if n.delegation.Store(next); isRevocation {
+			l.replica.RenewSession(n.now())
+		}
+		return isRevocation, nil
 	})
+	if isRevocation && !n.waitUntilSessionRegistered(ctx) {
+		n.logger.Warn("the delegation has ended, but no quorum has recorded that yet; until then, restore a snapshot only with --restored")
+	}
 	return err
+}
+
+func (n *Node) waitUntilSessionRegistered(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	for {
+		isRegistered, err := callOnLoop(ctx, n, func(l *loop) (bool, error) { return l.replica.IsSessionRegistered(), nil })
+		if isRegistered || err != nil {
+			return isRegistered
+		}
+		time.Sleep(revocationPollInterval)
+	}
 }
 
 // runAutomaticVotes signs the approvals that the operator has ordered in advance, until the node stops.

@@ -13,7 +13,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/delegation"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -137,23 +136,60 @@ func TestDelegationDuringAnAbstention(t *testing.T) {
 
 // See journal/bugs/bug-snapshot-revives-delegation.md.
 func TestRecentSnapshotDoesNotReviveADelegation(t *testing.T) {
-	knownbug.ExpectFailure(t, "follows its revoked delegate", func(t *testing.T) {
-		nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
-			w.StartAll()
-			w.WaitForRound(2)
-			lab := w.Labs[1]
-			delegateTo(w, 0, delegation.Timing, lab)
-			synctest.Wait() // The node signs nothing between the snapshot and the kill.
-			snapshot := lab.Disk.Clone()
-			w.Require(lab.RevokeDelegation(w.Context))
-			lab.Kill()
-			lab.Disk = snapshot
-			lab.Start()
-			w.WaitForAccept(lab)
-			if hasApproval(w, lab, proposeAndSpread(w, "settings.link_mbit = 7.0", w.Labs[0])) {
-				t.Error("the node follows its revoked delegate")
-			}
+	for name, test := range map[string]struct {
+		isReplaced     bool
+		downRoundCount uint64
+	}{"restored at once": {}, "restored later": {downRoundCount: 3}, "replaced by another": {isReplaced: true}} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				w.WaitForRound(2)
+				lab := w.Labs[1]
+				delegateTo(w, 0, delegation.Timing, lab)
+				synctest.Wait() // The node signs nothing between the snapshot and the revocation.
+				snapshot := lab.Disk.Clone()
+				if test.isReplaced {
+					delegateTo(w, 2, delegation.Timing, lab)
+				} else {
+					w.Require(lab.RevokeDelegation(w.Context))
+				}
+				lab.Kill()
+				w.WaitForRound(2 + test.downRoundCount)
+				lab.Disk = snapshot
+				lab.Start()
+				w.WaitForAccept(lab)
+				if hasApproval(w, lab, proposeAndSpread(w, "settings.link_mbit = 7.0", w.Labs[0])) {
+					t.Error("the node follows its revoked delegate")
+				}
+			})
 		})
+	}
+}
+
+// A revocation registers a new session, which must not look like another process or an old directory.
+func TestRevocationsCostNoUpdateAndEndNoLaterDelegation(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		w.Labs[3].Stop() // Each round needs the events of all others.
+		lab := w.Labs[1]
+		firstRound := w.WaitForAccept(lab)
+		for range 20 {
+			w.Require(lab.RevokeDelegation(w.Context))
+			delegateTo(w, 0, delegation.Timing, lab)
+			time.Sleep(nodetest.ShortPeriod / 7)
+		}
+		for round, lastRound := firstRound, w.WaitForAccept(lab); round <= lastRound; round++ {
+			if kind := nodetest.Must(lab.GetRound(round)).Decision.Table[lab.Index].Kind; kind != certificate.Accept {
+				t.Errorf("the outcome of round %d is %v, expected an accept", round, kind)
+			}
+		}
+		w.Require(lab.RevokeDelegation(w.Context))
+		delegateTo(w, 0, delegation.Timing, lab)
+		lab.Stop()
+		lab.Start()
+		change := proposeAndSpread(w, "settings.link_mbit = 7.0", w.Labs[0])
+		w.WaitUntil("the node follows its delegate", func() bool { return hasApproval(w, lab, change) })
 	})
 }
 

@@ -1,6 +1,6 @@
 # A recent snapshot of a running node revives a revoked delegation
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester, on real processes.
 
@@ -9,10 +9,16 @@ It repeated 5 of 5 times within the snapshot's round, or the next one for a node
 
 **Cause.** A revocation changes only the node's disk. If the node signs nothing more that a certificate or a peer keeps, the snapshot and all peers are in the same state as after a crash.
 
-**Options.** None is built.
+**Options.**
 
 - End the delegation at every crash. Delegators that lose power together would stop following their delegate.
-- Return from a revocation only once a certificate holds a later signature. That takes up to two rounds, and does not end in a stall.
-- Draw a new session at a revocation, and return once a quorum has registered it. This is the likely fix. It changes the rules that prevent double signing, and needs their interleaving tests.
+- Return from a revocation only once a certificate holds a later signature. That takes up to two rounds, and a slow node is in no certificate.
+- **Draw a new session at a revocation.** Chosen, and the only one built.
 
-**Test.** `TestRecentSnapshotDoesNotReviveADelegation` is expected to fail.
+**Fix.** A revocation, or a delegation that replaces another, registers a new session. It returns once a quorum has that before the round's closing, or a decision names it.
+The snapshot lacks the session, so the existing rules find it old: by the replies in the same round, and by the decision later. The process keeps its previous session as its own, so no permission changes.
+The tester's script no longer revives the delegation: at once, with trainers, and after two rounds of downtime.
+
+**Tests.** `TestRecentSnapshotDoesNotReviveADelegation` and `TestRevocationsCostNoUpdateAndEndNoLaterDelegation`. The signer's interleaving tests have a quarter more seeds, in which processes renew their sessions at random.
+
+**Cost.** A revocation calls a quorum. If none answers, it returns after 15 s with a warning in the log, and the node keeps registering. A snapshot that is restored before that succeeds needs `--restored`.

@@ -73,3 +73,9 @@ func (r *Replica) GetDirectoryState(earlierLosses []signer.Loss) signer.Director
 
 // ListLosses is that of the signer.
 func (r *Replica) ListLosses() []signer.Loss { return r.signer.ListLosses() }
+
+// RenewSession is that of the signer.
+func (r *Replica) RenewSession(now time.Duration) { r.signer.RenewSession(now) }
+
+// IsSessionRegistered is that of the signer.
+func (r *Replica) IsSessionRegistered() bool { return r.signer.IsSessionRegistered() }

@@ -31,7 +31,7 @@ func (s *Signer) inheritAbsence(round uint64, encoded [][]byte) {
 func (s *Signer) AnnounceAbsence(now time.Duration) {
 	round, config := s.head.CertifiedRound+1, s.head.Config
 	if s.absence.round == round || s.state != stateRunning || !s.role.IsMember || config.Weight(s.role.Self) == 0 || !config.AcceptsUpdates() ||
-		round != s.currentThrough || s.head.Sessions.Get(s.role.Self) != s.handover.session {
+		round != s.currentThrough || !s.handover.isOwn(s.head.Sessions.Get(s.role.Self)) {
 		return
 	}
 	s.Tick(now)

@@ -3,8 +3,10 @@ package signer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 )
 
@@ -34,6 +36,28 @@ func (s *Signer) GetDirectoryState(earlierLosses []Loss) DirectoryState {
 		return DirectoryConfirmed
 	}
 	return DirectoryUnconfirmed
+}
+
+// RenewSession makes every earlier copy of the data directory outdated, once IsSessionRegistered is true. A copy of a running node
+// could not otherwise be told from a crash. The permissions do not change.
+func (s *Signer) RenewSession(now time.Duration) {
+	h := &s.handover
+	if s.Tick(now); s.head.Config.Settings.Has(genesis.RuleSessions) && slices.Contains(s.record.Sessions, h.session) {
+		namedRound := h.namedRound
+		h.renewed = append(h.renewed, h.session)
+		s.drawSession()
+		h.namedRound = namedRound
+	}
+}
+
+// IsSessionRegistered reports whether a decision names the process's newest session, or a quorum has it before its round has closed.
+// It is also true where no session can be named.
+func (s *Signer) IsSessionRegistered() bool {
+	r, h, settings := &s.registration, &s.handover, s.head.Config.Settings
+	if !settings.Has(genesis.RuleSessions) || settings.State == genesis.Ended || !s.role.IsMember {
+		return true
+	}
+	return h.decided == h.session || r.Session == h.session && r.Round == s.rounds.open.Number && !s.rounds.isClosed && r.requiredCount > 0 && r.replyCount >= r.requiredCount
 }
 
 // ListLosses returns the losses for which the key abstains at present.

@@ -23,6 +23,8 @@ type handover struct {
 	decided certificate.Session
 	// earlier holds sessions that began before the own one, and stopped holds Record.StoppedSessions of the start.
 	earlier, stopped []certificate.Session
+	// renewed holds the process's own sessions that RenewSession has replaced. It signs under them as under session.
+	renewed []certificate.Session
 	// hasPredecessorEnded says that the process holds the lock of all that have signed under the other Record.Sessions.
 	// They have then signed nothing after round uncertainThrough.
 	hasPredecessorEnded bool
@@ -43,6 +45,10 @@ func (s *Signer) drawSession() {
 	h := &s.handover
 	h.earlier = append(h.earlier, h.session)
 	h.session, h.namedRound = certificate.Session(max(s.options.Random.Uint64(), 1)), noRound
+}
+
+func (h *handover) isOwn(session certificate.Session) bool {
+	return session == h.session || slices.Contains(h.renewed, session)
 }
 
 // drawOrderedSession replaces the unused session by one that exceeds those of all processes that first registered before round.
@@ -90,12 +96,12 @@ func (s *Signer) hasSession(round uint64, session certificate.Session) bool {
 
 // isConfirmed reports whether the node has been current in round, and no other process can resume it under session.
 func (s *Signer) isConfirmed(round uint64, session certificate.Session) bool {
-	return round <= s.currentThrough && (session == s.handover.session || round <= s.registration.confirmedRound)
+	return round <= s.currentThrough && (s.handover.isOwn(session) || round <= s.registration.confirmedRound)
 }
 
 // isUncertain reports whether a process that has not shut down may have signed in round under session.
 func (s *Signer) isUncertain(round uint64, session certificate.Session) bool {
-	return session != s.handover.session && !slices.Contains(s.handover.stopped, session) && round <= s.handover.uncertainThrough
+	return !s.handover.isOwn(session) && !slices.Contains(s.handover.stopped, session) && round <= s.handover.uncertainThrough
 }
 
 // discardSession ends all signing under a session of which the directory lacks a signature.
@@ -131,7 +137,7 @@ func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Dec
 		s.handleUnknownMessage(round, previous, "a header or decision signature")
 	}
 	switch h.decided = decision.Sessions.Get(self); {
-	case h.decided == h.session:
+	case h.isOwn(h.decided):
 		h.namedRound, h.firstNamedRound = min(h.namedRound, round), min(h.firstNamedRound, round)
 	case !s.isRival(h.decided):
 	case h.namedRound < round:

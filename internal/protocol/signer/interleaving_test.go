@@ -43,6 +43,7 @@ type interleaving struct {
 	decisions   []certificate.Decision
 	// copiesRunningNodes allows copies that look like a crash, and may therefore sign a model again (docs/guarantees.md, case 1).
 	copiesRunningNodes   bool
+	renewsSessions       bool
 	signed, signedModels map[uint64]bool
 	// inheritedCount is the number of models that were signed with PermitModel.
 	inheritedCount int
@@ -155,6 +156,8 @@ func (v *interleaving) runStep() error {
 		d.process = nil
 	case draw < 10:
 		d.process = nil
+	case draw < 11 && v.renewsSessions:
+		p.RenewSession(v.Now())
 	case draw < 40 && p.head.CertifiedRound < uint64(len(v.decisions)) && (p.head.Decision == nil || p.head.CertifiedRound < v.head.CertifiedRound):
 		v.advanceProcess(d)
 	case draw < 70 && len(p.calls) > 0:
@@ -184,12 +187,12 @@ func runInterleavings(t *testing.T, copiesRunningNodes bool, edits ...func(*gene
 	if testing.Short() {
 		seedCount = 200
 	}
-	for seed := range seedCount {
+	for seed := range seedCount + seedCount/4 {
 		// A full node with two processes counts against f.
 		v := &interleaving{
 			cluster: newCluster(t, 4+3*int(seed%2), 0, edits...), copiesRunningNodes: copiesRunningNodes, signed: map[uint64]bool{}, signedModels: map[uint64]bool{},
 		}
-		v.random = rand.New(rand.NewPCG(seed, 0))
+		v.random, v.renewsSessions = rand.New(rand.NewPCG(seed, 0)), seed >= seedCount
 		v.addDirectory(&directory{record: v.newFirstRecord()})
 		for step := range 1200 {
 			if err := v.runStep(); err != nil {

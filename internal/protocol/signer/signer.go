@@ -96,6 +96,8 @@ type Machine interface {
 	GetPermission() Permission
 	GetDirectoryState(earlierLosses []Loss) DirectoryState
 	ListLosses() []Loss
+	RenewSession(now time.Duration)
+	IsSessionRegistered() bool
 	MaySignModel(session certificate.Session) bool
 	GetOwnHeader() *certificate.Header
 	GetRefusal() Refusal
