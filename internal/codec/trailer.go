@@ -1,9 +1,9 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 // valueHashBytes is the size of a hash in the proof of a piece's values.
@@ -48,9 +48,7 @@ func (t Trailer) GetScore(participant int, kind ScoreKind) uint8 {
 }
 
 // HasScores reports whether any score is present.
-func (t Trailer) HasScores() bool {
-	return slices.ContainsFunc(t.Scores, func(score byte) bool { return score != 0 })
-}
+func (t Trailer) HasScores() bool { return bytes.Count(t.Scores, []byte{0}) < len(t.Scores) }
 
 // GetTrailerBytes returns the encoded size of a Trailer.
 func (l Layout) GetTrailerBytes() int {

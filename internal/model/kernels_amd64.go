@@ -76,6 +76,21 @@ func quantizeNarrow(codes *[codeBytes]byte, sums *[codec.BlockSize]int32, shift 
 	return quantizeNarrowPortable(codes, sums, shift, threshold, zeroParity)
 }
 
+func countDifferences(first, second []uint64, limit int) int {
+	const batchWords = 16
+	vectorWords := len(first) / batchWords * batchWords
+	if !cpu.X86.HasAVX2 || vectorWords == 0 {
+		return countDifferencesPortable(first, second, limit)
+	}
+	count := countDifferencesAVX2(&first[0], &second[:vectorWords][0], vectorWords, limit)
+	return count + countDifferencesPortable(first[vectorWords:], second[vectorWords:], limit-count)
+}
+
+// countDifferencesAVX2 takes a positive multiple of 16 as wordCount.
+//
+//go:noescape
+func countDifferencesAVX2(first, second *uint64, wordCount, limit int) int
+
 //go:noescape
 func quantizeNarrowAVX2(codes *[codeBytes]byte, sums *[codec.BlockSize]int32, shift int, threshold, zeroParity int32) (squareSum, productSum uint64)
 

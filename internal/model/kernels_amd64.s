@@ -379,3 +379,45 @@ loop:
 	JGE          loop
 	VZEROUPPER
 	RET
+
+// COUNT_DIFFERENT_BITS leaves the bit count of each byte of the exclusive or of two vectors in result.
+#define COUNT_DIFFERENT_BITS(offset, result) \
+	VMOVDQU offset(SI), result;         \
+	VPXOR   offset(DI), result, result; \
+	COUNT_BITS(result)
+
+// func countDifferencesAVX2(first, second *uint64, wordCount, limit int) int
+TEXT ·countDifferencesAVX2(SB), NOSPLIT, $0-40
+	MOVQ first+0(FP), SI
+	MOVQ second+8(FP), DI
+	MOVQ wordCount+16(FP), CX
+	MOVQ limit+24(FP), DX
+	LOAD_GROUP_CONSTANTS
+	XORL BX, BX
+
+loop:
+	COUNT_DIFFERENT_BITS(0, Y0)
+	COUNT_DIFFERENT_BITS(32, Y1)
+	COUNT_DIFFERENT_BITS(64, Y2)
+	COUNT_DIFFERENT_BITS(96, Y3)
+	VPADDB       Y1, Y0, Y0
+	VPADDB       Y3, Y2, Y2
+	VPADDB       Y2, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPADDB       X1, X0, X0
+	VPSADBW      X10, X0, X0
+	VMOVQ        X0, AX
+	VPEXTRQ      $1, X0, R8
+	ADDQ         AX, BX
+	ADDQ         R8, BX
+	CMPQ         BX, DX
+	JGT          done
+	ADDQ         $128, SI
+	ADDQ         $128, DI
+	SUBQ         $16, CX
+	JNZ          loop
+
+done:
+	MOVQ BX, ret+32(FP)
+	VZEROUPPER
+	RET

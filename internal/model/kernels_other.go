@@ -19,3 +19,7 @@ func quantizeSums(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits
 func quantizeNarrow(codes *[codeBytes]byte, sums *[codec.BlockSize]int32, shift int, threshold, zeroParity int32) (squareSum, productSum uint64) {
 	return quantizeNarrowPortable(codes, sums, shift, threshold, zeroParity)
 }
+
+func countDifferences(first, second []uint64, limit int) int {
+	return countDifferencesPortable(first, second, limit)
+}

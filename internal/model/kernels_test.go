@@ -79,3 +79,34 @@ func TestStepBlockMatchesPortable(t *testing.T) {
 		}
 	}
 }
+
+func TestCountDifferencesMatchesPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		var first, second []uint64
+		for index := range random.IntN(100) {
+			first = append(first, random.Uint64())
+			second = append(second, first[index]^[...]uint64{random.Uint64(), math.MaxUint64}[index/16%2])
+		}
+		expected := countDifferencesPortable(first, second, math.MaxInt)
+		for _, limit := range []int{math.MaxInt, expected, expected - 1, random.IntN(expected + 1)} {
+			if count := countDifferences(first, second, limit); count != expected && (count <= limit || expected <= limit) {
+				t.Fatalf("the count in %d words is %d under limit %d, expected %d", len(first), count, limit, expected)
+			}
+		}
+	}
+}
+
+func TestBlockSignsMatchTheLevels(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	for range 200 {
+		var levels [levelBytes]byte
+		source.Read(levels[:])
+		signs := newBlockSigns(&levels)
+		for position := range codec.BlockSize {
+			if level := getResultLevel(&levels, position); signs.isPositive>>position&1 == 1 != (level > 0) || signs.isNonzero>>position&1 == 1 != (level != 0) {
+				t.Fatalf("the signs are %x, but level %d of %x is %d", signs, position, levels, level)
+			}
+		}
+	}
+}

@@ -30,20 +30,12 @@ type pieceSignature struct {
 	touchedCount int
 }
 
-// countDifferences returns the number of signs in which two dense signatures differ, or any number above limit.
-func countDifferences(first, second []uint64, limit int) (count int) {
+// countDifferencesPortable returns the number of signs in which two dense signatures differ, or any number above limit.
+func countDifferencesPortable(first, second []uint64, limit int) (count int) {
 	for index := 0; index < len(first) && count <= limit; index++ {
 		count += bits.OnesCount64(first[index] ^ second[index])
 	}
 	return count
-}
-
-// countAllDifferences is countDifferences without a limit, and three times as fast.
-func countAllDifferences(first, second []uint64) (count int) {
-	for second = second[:len(first)]; len(first) >= 4 && len(second) >= 4; first, second = first[4:], second[4:] {
-		count += bits.OnesCount64(first[0]^second[0]) + bits.OnesCount64(first[1]^second[1]) + bits.OnesCount64(first[2]^second[2]) + bits.OnesCount64(first[3]^second[3])
-	}
-	return count + countDifferences(first, second, math.MaxInt)
 }
 
 // computeCosine returns 0 if other is nil, or if either has no touched value.
@@ -52,7 +44,7 @@ func (s *signature) computeCosine(other *signature) float64 {
 		return 0
 	}
 	if s.isDense && other.isDense {
-		return 1 - 2*float64(countAllDifferences(s.isPositive, other.isPositive))/float64(s.touchedCount)
+		return 1 - 2*float64(countDifferences(s.isPositive, other.isPositive, math.MaxInt))/float64(s.touchedCount)
 	}
 	var product int
 	for index, isTouched := range s.isTouched {
@@ -177,7 +169,7 @@ func (s Signatures) computeMajority() *signature {
 			majority.isPositive[index/64] |= 1 << (index % 64)
 		}
 	}
-	majority.touchedCount = countAllDifferences(majority.isTouched, make([]uint64, wordCount))
+	majority.touchedCount = countDifferences(majority.isTouched, make([]uint64, wordCount), math.MaxInt)
 	majority.isDense = majority.touchedCount == s.bitCount && s.bitCount > 0
 	return majority
 }

@@ -91,7 +91,11 @@ func (j *stripeJob) prepareSample() {
 	for index, piece := range j.pieces {
 		trailers[piece.Participant] = j.trailers[index].Encoded
 	}
-	j.seed = sha256.Sum256(append(slices.Concat(trailers...), uint8(j.stripe)))
+	hasher := sha256.New()
+	for _, part := range append(trailers, []byte{uint8(j.stripe)}) {
+		hasher.Write(part)
+	}
+	hasher.Sum(j.seed[:0])
 	j.sample = j.drawSample(j.stripe, j.seed)
 	j.sampledBlocks = make([]sampledBlock, len(j.pieces)*len(j.sample.groups)*codec.GroupBlocks)
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -27,17 +28,26 @@ const (
 // blockSigns has a bit for each value of a sketch block. With the magnitudes, one tensor with large values would decide every cosine.
 type blockSigns struct{ isPositive, isNonzero uint64 }
 
+// newBlockSigns returns the signs of the results of getResultLevel, which it decodes eight at a time.
+func newBlockSigns(levels *[levelBytes]byte) (signs blockSigns) {
+	// gatherBits moves bit 0 of byte i to bit i.
+	gatherBits := func(word uint64) uint64 { return word & 0x0101010101010101 * 0x0102040810204080 >> 56 }
+	for position := 0; position < codec.BlockSize; position += 8 {
+		nibbles := binary.LittleEndian.Uint64(levels[position%levelBytes:]) >> (position / levelBytes * 4)
+		isNonzero := nibbles | nibbles>>1 | nibbles>>2 | nibbles>>3
+		signs.isNonzero |= gatherBits(isNonzero) << position
+		signs.isPositive |= gatherBits(isNonzero&^(nibbles>>3)) << position
+	}
+	return signs
+}
+
 // decodeSigns returns the signs of a lab's sketch, by stripe.
 func (s *Sketches) decodeSigns(participant int) (stripes [][]blockSigns) {
 	encoded := s.encoded[participant]
 	for _, blockCount := range s.stripeBlockCounts {
 		signs := make([]blockSigns, min(blockCount, max(maxComparedBlocks/len(s.stripeBlockCounts), 1)))
 		for index := range signs {
-			for position := range codec.BlockSize {
-				level := getResultLevel((*[levelBytes]byte)(encoded[index*resultBlockSize+1:]), position)
-				signs[index].isPositive |= uint64(min(max(level, 0), 1)) << position
-				signs[index].isNonzero |= uint64(min(max(level, -level), 1)) << position
-			}
+			signs[index] = newBlockSigns((*[levelBytes]byte)(encoded[index*resultBlockSize+1:]))
 		}
 		stripes, encoded = append(stripes, signs), encoded[blockCount*resultBlockSize:]
 	}
