@@ -529,3 +529,17 @@ func TestSuspendedPeerHasNoLinkAndNoCallUntilItsRelease(t *testing.T) {
 		t.Errorf("the released peer's call has the error %v", err)
 	}
 }
+
+// See journal/bugs/bug-light-nodes-evict-each-other.md.
+func TestFullNodeServesEveryLightNodeOfALargeRoster(t *testing.T) {
+	const lightCount = 1100
+	c := newCluster(t, 4+lightCount, 4)
+	host := c.startHost(0, disableSweeps)
+	var expected []genesis.Participant
+	for lab := 4; lab < 4+lightCount; lab++ {
+		c.dialAs(lab, kindControl, purposeState{requested: 1<<PurposeLight | 1<<PurposePayload})
+		expected = append(expected, genesis.Participant(lab))
+	}
+	waitForNeighbors(t, host, PurposeLight, expected...)
+	waitForNeighbors(t, host, PurposePayload, expected...)
+}

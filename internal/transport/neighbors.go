@@ -18,7 +18,7 @@ func (h *Host) SetNeighbors(purpose Purpose, ids []genesis.Participant) {
 	var requested []*peer
 	for _, id := range ids {
 		p, err := h.findPeer(id)
-		if err == nil && !slices.Contains(requested, p) && len(requested) < h.getNeighborLimit(purpose, true) {
+		if err == nil && !slices.Contains(requested, p) && len(requested) < getNeighborLimit(purpose) {
 			requested = append(requested, p)
 		}
 	}
@@ -28,7 +28,7 @@ func (h *Host) SetNeighbors(purpose Purpose, ids []genesis.Participant) {
 	for index, p := range changed {
 		p.requested.set(purpose, index >= len(previous))
 	}
-	for h.countSlots(purpose, true) > h.getNeighborLimit(purpose, true) && h.evictOldest(purpose, true, 0) {
+	for h.countSlots(purpose) > getNeighborLimit(purpose) && h.evictOldest(purpose, 0) {
 	}
 	for _, p := range changed {
 		if p.link != nil {
@@ -55,48 +55,44 @@ func (h *Host) GetNeighbors(purpose Purpose) []genesis.Participant {
 
 // The functions below require h.mutex.
 
-// getNeighborLimit returns the limit on this node's full-node or light-node neighbours of purpose.
-func (h *Host) getNeighborLimit(purpose Purpose, peerIsFull bool) int {
-	switch {
-	case !peerIsFull && purpose == PurposeGossip:
-		return 0
-	case !peerIsFull:
-		return MaxLightClients
-	case purpose == PurposeGossip:
+// getNeighborLimit returns the limit on this node's full-node neighbours of purpose.
+func getNeighborLimit(purpose Purpose) int {
+	switch purpose {
+	case PurposeGossip:
 		return MaxGossipNeighbors
-	case purpose == PurposePayload:
+	case PurposePayload:
 		return MaxPayloadNeighbors
 	default:
 		return MaxLightUplinks
 	}
 }
 
-// countSlots returns the number of full or light peers that are requested for purpose or granted it.
-func (h *Host) countSlots(purpose Purpose, full bool) int {
+// countSlots returns the number of full nodes that are requested for purpose or granted it.
+func (h *Host) countSlots(purpose Purpose) int {
 	count := 0
 	for _, p := range h.requested[purpose] {
-		if p.full == full {
+		if p.full {
 			count++
 		}
 	}
 	for _, l := range h.links {
-		if l.isUnsolicited(purpose, full) {
+		if l.isUnsolicited(purpose) {
 			count++
 		}
 	}
 	return count
 }
 
-func (l *link) isUnsolicited(purpose Purpose, full bool) bool {
+func (l *link) isUnsolicited(purpose Purpose) bool {
 	p := l.control.peer
-	return p.full == full && l.local.granted.contains(purpose) && !p.requested.contains(purpose)
+	return p.full && l.local.granted.contains(purpose) && !p.requested.contains(purpose)
 }
 
 // evictOldest revokes the oldest grant of purpose if it is at least minAgeSweeps old.
-func (h *Host) evictOldest(purpose Purpose, full bool, minAgeSweeps int) bool {
+func (h *Host) evictOldest(purpose Purpose, minAgeSweeps int) bool {
 	var oldest *link
 	for _, l := range h.links {
-		if l.isUnsolicited(purpose, full) && (oldest == nil || l.grantSweep[purpose] < oldest.grantSweep[purpose]) {
+		if l.isUnsolicited(purpose) && (oldest == nil || l.grantSweep[purpose] < oldest.grantSweep[purpose]) {
 			oldest = l
 		}
 	}
@@ -126,17 +122,20 @@ func (h *Host) updateGrants(l *link) {
 // reserveSlot reports whether purpose can be granted to p. A peer competes for an occupied slot at most once per
 // evictionSweeps, so that faulty peers cannot take every slot by retrying faster than honest ones.
 func (h *Host) reserveSlot(p *peer, purpose Purpose) bool {
-	if p.full && purpose == PurposeLight {
+	if !p.full {
+		return purpose != PurposeGossip
+	}
+	if purpose == PurposeLight {
 		return false
 	}
-	if h.countSlots(purpose, p.full) < h.getNeighborLimit(purpose, p.full) {
+	if h.countSlots(purpose) < getNeighborLimit(purpose) {
 		return true
 	}
 	if h.sweepCount < p.nextGrantSweep[purpose] {
 		return false
 	}
 	p.nextGrantSweep[purpose] = h.sweepCount + evictionSweeps
-	return h.evictOldest(purpose, p.full, evictionSweeps)
+	return h.evictOldest(purpose, evictionSweeps)
 }
 
 // announceState sends l.local if it changed, then reports the purposes that became active or inactive.

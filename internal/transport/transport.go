@@ -45,7 +45,7 @@ const (
 	ChannelCount          = machine.ChannelCount
 )
 
-// Limits on neighbours. The full-node limits count outbound and inbound neighbours together.
+// Limits on neighbours. The full-node limits count outbound and inbound neighbours together. Only the roster bounds a full node's light ones.
 const (
 	// MaxGossipNeighbors bounds the full-node neighbours of PurposeGossip.
 	MaxGossipNeighbors = 28
@@ -53,8 +53,6 @@ const (
 	MaxPayloadNeighbors = 112
 	// MaxLightUplinks bounds a light node's neighbours of PurposeLight.
 	MaxLightUplinks = 16
-	// MaxLightClients bounds the light nodes that a full node serves, for each purpose.
-	MaxLightClients = 1024
 )
 
 // Limits on messages, queues and rates. Queue limits apply to each connection. Rate limits apply to a peer's control
