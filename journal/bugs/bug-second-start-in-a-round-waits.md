@@ -1,6 +1,6 @@
 # A light node's second start in a round waits for faulty full nodes
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the [shorter key check](bug-key-check-delays-restarted-light-node.md), on real nodes.
 
@@ -9,6 +9,9 @@ At a round trip of 200 to 240 ms the lab connects after 3.3 to 3.8 s, and its up
 
 **Cause.** `serveKeyCheck` reports its round only if it holds no registration of the key. So the ended predecessor's own registration counts as a rival.
 
-**Not tried.** The reply could list the registered sessions, and the caller could compare them with `Record.Sessions`.
+**Fix.** The reply lists the registered sessions. Those in the caller's `Record.Sessions` are no rivals, because it holds the lock of every process that has signed under them.
+An absence or a departure names no session, and still counts as a rival. The [wait for a restarted lab](bug-distant-restart-loses-incomplete-upload.md) covers that case.
 
-**Test.** `TestLightNodeThatStartsAgainInTheRoundOfItsRegistrationWaitsForNoFaultyFullNode` is expected to fail.
+**Cost.** Up to 10 bytes per registration in the reply.
+
+**Test.** `TestLightNodeThatStartsAgainInTheRoundOfItsRegistrationWaitsForNoFaultyFullNode`.

@@ -928,10 +928,11 @@ type KeyCheckReply struct {
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// A process has registered with the caller's key.
 	HasSession bool `protobuf:"varint,3,opt,name=has_session,json=hasSession,proto3" json:"has_session,omitempty"`
-	// The callee's open round if it holds no registration of the caller's key, and otherwise 0.
-	RoundWithoutRegistration uint64 `protobuf:"varint,4,opt,name=round_without_registration,json=roundWithoutRegistration,proto3" json:"round_without_registration,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The callee's open round, or 0, and the sessions of the registrations of the caller's key that it holds for that round.
+	OpenRound          uint64   `protobuf:"varint,4,opt,name=open_round,json=openRound,proto3" json:"open_round,omitempty"`
+	RegisteredSessions []uint64 `protobuf:"varint,5,rep,packed,name=registered_sessions,json=registeredSessions,proto3" json:"registered_sessions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *KeyCheckReply) Reset() {
@@ -985,11 +986,18 @@ func (x *KeyCheckReply) GetHasSession() bool {
 	return false
 }
 
-func (x *KeyCheckReply) GetRoundWithoutRegistration() uint64 {
+func (x *KeyCheckReply) GetOpenRound() uint64 {
 	if x != nil {
-		return x.RoundWithoutRegistration
+		return x.OpenRound
 	}
 	return 0
+}
+
+func (x *KeyCheckReply) GetRegisteredSessions() []uint64 {
+	if x != nil {
+		return x.RegisteredSessions
+	}
+	return nil
 }
 
 // RegistrationReply describes the callee's open round.
@@ -1137,14 +1145,16 @@ const file_node_proto_rawDesc = "" +
 	"\x04kind\"\x96\x01\n" +
 	"\vSignerReply\x12=\n" +
 	"\tkey_check\x18\x01 \x01(\v2 .jinhollow.node.v2.KeyCheckReplyR\bkeyCheck\x12H\n" +
-	"\fregistration\x18\x02 \x01(\v2$.jinhollow.node.v2.RegistrationReplyR\fregistration\"\xab\x01\n" +
+	"\fregistration\x18\x02 \x01(\v2$.jinhollow.node.v2.RegistrationReplyR\fregistration\"\xbd\x01\n" +
 	"\rKeyCheckReply\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vhas_session\x18\x03 \x01(\bR\n" +
-	"hasSession\x12<\n" +
-	"\x1around_without_registration\x18\x04 \x01(\x04R\x18roundWithoutRegistration\"\xd7\x01\n" +
+	"hasSession\x12\x1d\n" +
+	"\n" +
+	"open_round\x18\x04 \x01(\x04R\topenRound\x12/\n" +
+	"\x13registered_sessions\x18\x05 \x03(\x04R\x12registeredSessions\"\xd7\x01\n" +
 	"\x11RegistrationReply\x12\x1b\n" +
 	"\tis_voting\x18\x01 \x01(\bR\bisVoting\x12*\n" +
 	"\x11is_model_unsigned\x18\x02 \x01(\bR\x0fisModelUnsigned\x121\n" +

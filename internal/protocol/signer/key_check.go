@@ -3,8 +3,10 @@ package signer
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
@@ -126,7 +128,11 @@ func (s *Signer) startKeyCheck(isRepeat bool) {
 // the header of the round, so any other process must register in that round, and a quorum includes a node of its sample.
 func (s *Signer) excludesRival(reply *nodepb.KeyCheckReply) bool {
 	open := s.rounds.open
-	return s.handover.hasPredecessorEnded && open.OwnHeader != nil && reply.RoundWithoutRegistration == open.Number
+	// An absence or a departure has session 0, whichever process has signed it.
+	isUnknown := func(session uint64) bool {
+		return session == 0 || !slices.Contains(s.record.Sessions, certificate.Session(session))
+	}
+	return s.handover.hasPredecessorEnded && open.OwnHeader != nil && reply.OpenRound == open.Number && !slices.ContainsFunc(reply.RegisteredSessions, isUnknown)
 }
 
 func (s *Signer) checkKeyProof(peer genesis.Participant, signature []byte) {

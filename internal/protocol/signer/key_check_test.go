@@ -12,7 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -220,14 +219,12 @@ func TestLightNodeThatHasPublishedInTheOpenRoundWaitsForNoFaultyFullNode(t *test
 
 // See journal/bugs/bug-second-start-in-a-round-waits.md.
 func TestLightNodeThatStartsAgainInTheRoundOfItsRegistrationWaitsForNoFaultyFullNode(t *testing.T) {
-	knownbug.ExpectFailure(t, "error <nil>, dial time", func(t *testing.T) {
-		k, record := newRestartTest(t)
-		record.Sessions, record.Generation = append(record.Sessions, 7), 1
-		for _, peer := range k.peers {
-			peer.serveRegistration(certificate.Registration{Participant: k.role.Self, Round: 5, Generation: 1, Session: 7})
-		}
-		k.requirePromptDial(t, record)
-	})
+	k, record := newRestartTest(t)
+	record.Sessions, record.Generation = append(record.Sessions, 7), 1
+	for _, peer := range k.peers {
+		peer.serveRegistration(certificate.Registration{Participant: k.role.Self, Round: 5, Generation: 1, Session: 7})
+	}
+	k.requirePromptDial(t, record)
 }
 
 func (k *keyCheckTest) requirePromptDial(t *testing.T, record *Record) {

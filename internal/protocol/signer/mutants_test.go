@@ -44,7 +44,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"running rival is not looked for", "handover.go", "hasSigned && h.decided == previous", "hasSigned && false"},
 		{"a copy shortens the key check", "key_check.go", "s.handover.hasPredecessorEnded && ", ""},
 		{"an old directory shortens the key check", "key_check.go", " == open.Number", " > 0"},
-		{"a registered rival shortens the key check", "registrar.go", " && len(round.DAG.ListRegistrations(caller)) == 0", ""},
+		{"a registered rival shortens the key check", "key_check.go", " && !slices.ContainsFunc(reply.RegisteredSessions, isUnknown)", " && isUnknown != nil"},
 		{"every shutdown is clean", "signer.go", "return s.isUncertain(s.head.CertifiedRound+1, session)", "return false"},
 		{"new link gets no registration", "signer.go", "s.sendRegistration(peer, s.registrar.getLab(peer).latest)", ""},
 		{"neighbour gets no registration", "registrar.go", "s.sendRegistration(caller, registration)", ""},

@@ -72,8 +72,11 @@ func (s *Signer) serveKeyCheck(caller genesis.Participant, nonce []byte) *nodepb
 	}
 	hasSession := lab.latest.Round > 0 || s.head.Sessions.Get(caller) != 0
 	reply := &nodepb.KeyCheckReply{IsPending: s.now < lab.challengeEnd, Signature: lab.signature, HasSession: hasSession}
-	if round := s.rounds.open; round.DAG != nil && len(round.DAG.ListRegistrations(caller)) == 0 {
-		reply.RoundWithoutRegistration = round.Number
+	if round := s.rounds.open; round.DAG != nil {
+		reply.OpenRound = round.Number
+		for _, registration := range round.DAG.ListRegistrations(caller) {
+			reply.RegisteredSessions = append(reply.RegisteredSessions, uint64(registration.Session))
+		}
 	}
 	return reply
 }
