@@ -25,6 +25,6 @@ A mistaken start of a lab's previous directory missed the healthy process whose 
 
 **Cost.** A sample has at most 12 nodes, so with 37 or more full nodes a quorum can miss it until the DAG has carried the registration. A restart in that moment replaces a process that has only just started.
 
-**What remains.** [A more distant lab](bug-distant-restart-loses-incomplete-upload.md) is too late even without a faulty node.
+[A more distant lab](bug-distant-restart-loses-incomplete-upload.md) was too late even without a faulty node.
 
 **Tests.** `TestLightNodeThatHasPublishedInTheOpenRoundWaitsForNoFaultyFullNode` and `TestMistakenStartFindsALightNodeWhoseUplinksAnswerAfterTheQuorum`.

@@ -123,6 +123,10 @@ func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
 		r.roster.offenders.AddCall(now, input.Peer)
 	}
 	if input.Channel == machine.ChannelSigner {
+		// Only a process that has just started makes these calls.
+		if r.round != nil && r.round.transfer != nil {
+			r.round.transfer.AddRestart(now, input.Peer)
+		}
 		return r.signer.ServeCall(now, input.Peer, input.data)
 	}
 	if input.Channel == machine.ChannelShares {

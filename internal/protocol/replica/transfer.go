@@ -35,6 +35,7 @@ type transfer interface {
 	IsUploaded() bool
 	GetStoredStripes(id update.ID) availability.StripeSet
 	ExpectKey(lab genesis.Participant)
+	AddRestart(now time.Duration, lab genesis.Participant)
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
 	Resume(now time.Duration, key dispersal.Key)

@@ -11,3 +11,14 @@ func (r *Round) ExtendWait(participant genesis.Participant, remaining time.Durat
 	w := &r.waits[participant]
 	w.idleFor = min(w.idleFor, max(r.Timeout-remaining, 0))
 }
+
+// AddRestart says that a new process of participant has called the node, and is connected after setupTime, which is positive.
+// The timeout of its incomplete update starts again then. That happens once per round, and does not raise MaxHoldTime.
+func (r *Round) AddRestart(participant genesis.Participant, setupTime time.Duration) (isExtended bool) {
+	w := &r.waits[participant]
+	if w.restartTime > 0 || !w.supply.isIncomplete() {
+		return false
+	}
+	w.restartTime, w.idleFor = min(w.idleFor, r.Timeout)+setupTime, -setupTime
+	return true
+}

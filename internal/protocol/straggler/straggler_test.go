@@ -17,8 +17,8 @@ var testRule = Rule{
 }
 
 // runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
-// supplies of one update: . none, q queued, u unseen, l lacking, k keyless, c complete, d disputed, and p and C for lacking and complete with progress. The
-// deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
+// supplies of one update: . none, q queued, u unseen, l lacking, k keyless, c complete, d disputed, and p and C for lacking and complete with progress. r is
+// lacking with a restart. The deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
 func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []string {
 	states, refused := make([]string, len(timelines)), map[genesis.Participant]int{}
 	for second := range timelines[0] {
@@ -28,6 +28,10 @@ func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []stri
 			if supplies[index] = Supply(strings.IndexByte(".qulkcd", timeline[second])); timeline[second] == 'p' || timeline[second] == 'C' {
 				supplies[index] = map[byte]Supply{'p': SupplyLacking, 'C': SupplyComplete}[timeline[second]]
 				round.AddProgress(genesis.Participant(index))
+			}
+			if timeline[second] == 'r' {
+				supplies[index] = SupplyLacking
+				round.AddRestart(genesis.Participant(index), time.Second)
 			}
 			if supplies[index] != SupplyNone {
 				unresolved = append(unresolved, genesis.Participant(index))
@@ -49,7 +53,7 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 	for _, test := range []struct {
 		name, timelines, expected string
 		deadlineSeconds           int
-		isInBackoff               bool
+		isInBackoff, limitsHolds  bool
 	}{
 		{name: "no progress", timelines: "lllll", expected: "AASXX"},
 		{name: "any progress restarts the timeout", timelines: "llpllplllp", expected: "AAAAAAAASR"},
@@ -72,9 +76,18 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "the progress of others counts", timelines: "CCCCCC", expected: "AAAAAA"},
 		{name: "the progress of others does not count in a backoff", timelines: "CCCC", expected: "AASX", isInBackoff: true},
 		{name: "an update in backoff counts once it has arrived", timelines: "ppqcccc", expected: "ASRRRXX", isInBackoff: true},
+		{name: "a restart starts the timeout again after the setup", timelines: "llrllll", expected: "AAAAASX"},
+		{name: "only the first restart counts", timelines: "lrlrlll", expected: "AAAASXX"},
+		{name: "the outage of a restart is no hold in a backoff", timelines: "lrpppp", expected: "AAASXX", isInBackoff: true},
+		{name: "a drip holds a round without a limit", timelines: "pppppppppp", expected: "AAAAAAAAAA"},
+		{name: "a limited hold", timelines: "pppppppppp", expected: "AAAAAAAASX", limitsHolds: true},
+		{name: "a restart does not raise the limit", timelines: "plrppppppp", expected: "AAAAAAAASX", limitsHolds: true},
+		{name: "the limit counts from the deadline", timelines: "pppppppppp", expected: "AAAAAAAAAA", deadlineSeconds: 2, limitsHolds: true},
+		{name: "the limit does not count a busy link", timelines: "qqpppppppp", expected: "AAAAAAAAAA", limitsHolds: true},
+		{name: "the progress of others does not count beyond the limit", timelines: "CCCCCCCCCCCCC", expected: "AAAAAAAAAAASX", limitsHolds: true},
 	} {
 		round := NewRound(testRule)
-		if test.isInBackoff {
+		if round.LimitsHolds = test.limitsHolds; test.isInBackoff {
 			round.StopAwaiting(0)
 		}
 		if states := strings.Join(runTimelines(round, test.deadlineSeconds, strings.Fields(test.timelines)...), " "); states != test.expected {
@@ -109,7 +122,7 @@ func countQuorum(genesis.Participant) int { return testRule.Quorum }
 
 // newHistoryWithHold returns a History in which lab 0 has used its free hold in round 1.
 func newHistoryWithHold() History {
-	return History{0: {holds: certificate.Ban{PunishedRound: 1, LastRound: 1}}}
+	return History{labs: map[genesis.Participant]record{0: {holds: certificate.Ban{PunishedRound: 1, LastRound: 1}}}}
 }
 
 func isNever(genesis.Participant) bool { return false }
@@ -170,6 +183,18 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 		}
 		if !slices.Equal(awaitedRounds, test.awaitedRounds) && (test.awaitedRounds != nil || len(awaitedRounds) != 400) {
 			t.Errorf("%s: lab 0 is awaited in rounds %v, expected %v", test.name, awaitedRounds, test.awaitedRounds)
+		}
+	}
+}
+
+// The update is accepted, and its resolution must not erase the wait of a node that has lacked nothing.
+func TestLongHoldLimitsTheNextRounds(t *testing.T) {
+	for timeline, isLong := range map[string]bool{"ppppppppp.": true, "CCCCCCCCC.": true, "pppppppp..": false} {
+		history, round := History{}, NewRound(testRule)
+		runTimelines(round, 0, timeline)
+		history.AddRound(round, Outcome{2, timelyWeight, func(genesis.Participant) bool { return true }, countQuorum, isNever, false})
+		if last, next := history.LimitsHolds(2+limitedRoundCount), history.LimitsHolds(3+limitedRoundCount); last != isLong || next {
+			t.Errorf("%s: LimitsHolds is %t after %d rounds and then %t, expected %t and false", timeline, last, limitedRoundCount, next, isLong)
 		}
 	}
 }

@@ -3,8 +3,6 @@ package simulation
 import (
 	"fmt"
 	"testing"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // requireUploadsSurviveRestarts lets lab 4 publish 20 s before the deadline, and be down for 1 s in the grace period, in mid-upload.
@@ -30,5 +28,20 @@ func TestNearLabThatRestartsAtTheClosingCompletesItsUpload(t *testing.T) {
 
 // See journal/bugs/bug-distant-restart-loses-incomplete-upload.md.
 func TestDistantLabThatRestartsAtTheClosingCompletesItsUpload(t *testing.T) {
-	knownbug.ExpectFailure(t, `got the violations .*rejected`, func(t *testing.T) { requireUploadsSurviveRestarts(t, "300ms") })
+	requireUploadsSurviveRestarts(t, "300ms")
+}
+
+// Its key check reaches only its gossip neighbours, which are no quorum.
+func TestDistantFullNodeThatRestartsAtTheClosingCompletesItsUpload(t *testing.T) {
+	requireNoViolation(t, `
+		labs = 24
+		full_nodes = 22
+		rounds = 2
+		genesis = {round_period = "2m"}
+		model = {parameters = 8_000_000, trainer = "synthetic"}
+		host = [{false_refusal_rate = 0.0}]
+		link = [{round_trip = "300ms"}, {nodes = "1", upload_mbit = 3}]
+		publish = [{median = "1s"}, {nodes = "1", rounds = "2", median = "117s"}, {nodes = "23", skip = true}]
+		fault = [{kind = "kill", nodes = "1", round = 2, offset = "119s", duration = "1s"}]
+		expect = [{nodes = "1", rounds = "2", outcome = "accept"}]`)
 }

@@ -1,0 +1,44 @@
+# Long holds: labs that drip in turn
+
+**Problem.** A round [waits while an update arrives](waiting-for-updates.md). Each lab could hold two rounds in 256 for the whole grace period before its backoff started, so 128 labs could hold every round for 45 s.
+
+## No rule can tell the first hold from an honest one
+
+A lab whose uplink has dropped since its last upload, or whose trainer is late, sends the same bytes at the same times as a dripping lab. Full nodes see nothing else.
+A rule that grants each lab one long hold in W rounds lets k labs hold k of W rounds. So any bound that is independent of k must sometimes refuse a lab's first long hold, and with it an honest one.
+The choice is only which honest updates are exposed, and when.
+
+## Options
+
+| Option | Labs in turn hold a round for | Honest updates that are newly lost |
+|---|---|---|
+| A backoff per lab only | 45 s | None |
+| End every hold at 3 or 6 s, and lengthen the advice to match | 3 or 6 s | Without any attacker, in every round: those of labs with under 40 or 20 Mbit/s that publish at the deadline, and of advised ones whose link has slowed about threefold (computed) |
+| End every hold at a quarter of the grace period | 11 s | Without any attacker: the first two of a lab whose upload ends over 11 s after the deadline |
+| **That, only for 16 rounds after a long hold** | 11 s, and 45 s in one round of 17 | Such an update, if one of the last 16 rounds had a long hold too |
+| A shorter limit in those 16 rounds | 11 s, because an attacker stays below the trigger | More |
+| Let the header's age earn the hold | 45 s, because an early header costs nothing | Not built |
+
+A quarter of the grace period was already the hold that a lab could have in every round, and the advice already allowed for it. So a lab that follows its advice is not exposed at all.
+
+Attackers can force the limit at any time, so it was tested as if it always applied, with the advice lengthened to match. At 11.25, 6 and 3 s, no honest update was lost in 200 scenario seeds,
+30 of lying receivers, 30 of links that just suffice and 6 of slow holders. Those seeds have no link that slows down between rounds, and no slow lab that publishes late with a large model.
+Of the simulator's other tests, the limit of 11.25 s failed two, in which a lab publishes 20 s before the deadline, needs 26 s and restarts.
+
+## Result
+
+Simulated seconds from the last publish, 1 s before the deadline, to the model. Another lab drips in each of four rounds.
+
+| Labs; full nodes | Before | After |
+|---|---|---|
+| 10; 4 | 45.6, 45.6, 45.6, 45.5 | 45.6, 13.5, 13.5, 13.6 |
+| 20; 13, at 40M parameters | 46.2, 46.0, 46.0, 46.0 | 46.2, 13.5, 13.6, 13.7 |
+| 120; 120, drawn holders | 46.5, 46.4, 46.3, 46.4 | 46.5, 15.8, 15.9, 15.8 |
+
+## Nodes that lack nothing
+
+On a drawn ring a lab can drip only the pieces of a few stripes, and most nodes then lack nothing and see only their neighbours' reports. Their wait for verdicts therefore counts too, beyond the 15 s in which
+substitutes start. That mark must stay, because the update's own resolution resets the wait. With 200 full nodes and a lab that drips a quarter of its pieces, the rounds took 39.4, 15.8 and 16.1 s.
+In the third, four labs finished 9 s apart to reset the wait.
+
+Each long hold starts the 16 rounds again, also a limited one. Otherwise the nodes' periods could drift apart, and f faulty nodes with one honest one outside its period would prevent the quorum of refusals.
