@@ -84,8 +84,22 @@ def test_last_checkpoint_of_lightning_is_certified(start_network: StartNetwork, 
     assert client.get_contributions(1)[0]["steps"] == 12
 
 
-def test_callback_that_swaps_weights_for_validation_may_precede_that_of_lab(start_network: StartNetwork) -> None:
-    nodes, module = start_network(INITIAL), RegressionModule()
+class ClampingModule(RegressionModule):
+    """Edits its weights in the hooks that follow those of the callbacks."""
+
+    def clamp_weights(self, *_: Any) -> None:
+        (callback,) = (one for one in self.trainer.callbacks if isinstance(one, jinhollow.lightning.LabCallback))
+        with callback.lab.edit_weights():
+            self.model[0].weight.clamp_(-0.05, 0.05)
+
+    on_train_batch_end = on_train_epoch_end = clamp_weights
+
+
+@pytest.mark.parametrize("module_class", [RegressionModule, ClampingModule])
+def test_callback_that_swaps_weights_for_validation_may_precede_that_of_lab(
+    start_network: StartNetwork, tmp_path: Path, module_class: type[RegressionModule]
+) -> None:
+    nodes, module = start_network(INITIAL), module_class()
     client, others = nodes[0].create_client(), start_round(nodes[1:], 1)
 
     def negate_weights(*_: Any) -> None:
@@ -95,23 +109,13 @@ def test_callback_that_swaps_weights_for_validation_may_precede_that_of_lab(star
     swap = lightning.pytorch.callbacks.LambdaCallback(
         on_validation_start=negate_weights, on_validation_end=negate_weights
     )
-    callbacks = [swap, jinhollow.lightning.LabCallback(client=client)]
-    trainer = lightning.Trainer(
-        accelerator="cpu", callbacks=callbacks, logger=False, enable_checkpointing=False, max_epochs=1
-    )
+    callbacks = [swap, jinhollow.lightning.LabCallback(client=client), ModelCheckpoint(tmp_path)]
+    trainer = lightning.Trainer(accelerator="cpu", callbacks=callbacks, logger=False, max_epochs=1)
     trainer.fit(module, torch.utils.data.DataLoader(range(4)), torch.utils.data.DataLoader(range(1)))
     others.result()
-    assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(1)))
-
-
-class ClampingModule(RegressionModule):
-    """Edits its weights in the hooks that follow those of the callbacks."""
-
-    def clamp_weights(self, *_: Any) -> None:
-        with self.trainer.callbacks[0].lab.edit_weights():
-            self.model[0].weight.clamp_(-0.05, 0.05)
-
-    on_train_batch_end = on_train_epoch_end = clamp_weights
+    expected = flatten_weights(client.get_weights(1))
+    assert torch.equal(flatten_weights(module.model), expected) and callbacks[1].lab.close()
+    assert torch.equal(flatten_weights(torch.load(callbacks[2].best_model_path)["state_dict"]), expected)
 
 
 @pytest.mark.parametrize("checkpoint_options", [None, {"every_n_train_steps": 4}, {"save_on_train_epoch_end": True}])

@@ -44,10 +44,13 @@ class CallbackLab(Lab):
             yield
 
     def load_final_weights(self) -> None:
-        """Like close(), but stay attached, so that the next call or close() undoes a later edit."""
+        """Like close(), but stay attached, so that the next call or close() undoes a later edit.
+
+        It does nothing while a callback has swapped other weights into the model, which that callback restores.
+        """
         if self._state == _State.OPEN and self._activity != _Activity.EVALUATION:
             with self._lock.hold():
-                if self._control.find_maximum(self._needs_final_load):
+                if self._control.find_maximum(self._needs_final_load) and not self._exchange.has_swapped_weights():
                     self._exchange.check_weights()
                     self._call_leader(Leader.begin_close)
                     self._synchronize()

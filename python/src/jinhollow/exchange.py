@@ -218,6 +218,12 @@ class WeightExchange:
         self._record_start()
         self._report_faults(must_wait=True)
 
+    def has_swapped_weights(self) -> bool:
+        """Report whether the weights of any rank differ from those of the last step, load or edit."""
+        self._replicas.reshard()
+        undo_rescaling(self._rescaling_modules)
+        return bool(self._control.find_maximum(self._monitor.has_changed()))
+
     @contextmanager
     def edit_weights(self) -> Iterator[None]:
         """Accept the changes of the block, also if it raises. It is not a collective operation."""
