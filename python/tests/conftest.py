@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import torch
 from localnet import Node, build_binary, run_localnet, run_scenario
 from ranks import start_fork_server
 from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, AdversarialRun, StartNetwork
@@ -47,6 +48,11 @@ class HangTimer:
     @pytest.hookimpl(trylast=True)
     def pytest_exception_interact(self) -> None:
         self.restart_timer()  # pytest has cancelled it.
+
+
+@pytest.fixture(autouse=True)
+def seed_default_generator() -> None:
+    torch.manual_seed(0)
 
 
 @pytest.fixture(scope="session")

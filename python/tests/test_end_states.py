@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -56,8 +56,16 @@ def wait_until_agreed(nodes: list[Node]) -> None:
         wait_until(lambda client=client: client.get_json("/v1/status")["proposals"]["agreed_count"])
 
 
+def has_exited(process_id: int) -> bool:
+    with suppress(ProcessLookupError):
+        os.kill(process_id, 0)
+        return False
+    return True
+
+
 @contextmanager
 def restart_node(node: Node) -> Iterator[None]:
+    wait_until(lambda: has_exited(node.pid))  # It holds its ports and the lock of its data directory until then.
     with subprocess.Popen(node.command, stdout=subprocess.DEVNULL) as process:
         try:
             yield

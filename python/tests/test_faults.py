@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -11,6 +10,7 @@ import pytest
 import torch
 from localnet import Node
 from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, flatten_weights, run_labs
+from test_end_states import restart_node
 
 import jinhollow
 
@@ -116,8 +116,7 @@ def test_trainer_continues_after_node_restart(start_network: StartNetwork, stop_
             # The update of round 2 falls due while the node is down.
             trainer.run_steps(1)
             time.sleep(1)
-            process = stack.enter_context(subprocess.Popen(nodes[0].command, stdout=subprocess.DEVNULL))
-            stack.callback(process.terminate)
+            stack.enter_context(restart_node(nodes[0]))
             trainer.run_rounds(1)
 
         assert run_with_fault(nodes, train_across_restart) == ["accept"] * 3

@@ -253,11 +253,12 @@ def run_trainer(directory: Path, index: int) -> tuple[torch.Tensor, float]:
 
 
 def run_on_all_nodes(nodes: list[Node], directory: Path, function: Any, list_arguments: Any) -> list[Any]:
+    """The job of each node runs in its own subdirectory, whose name is the node's index."""
     with ExitStack() as stack:
-        jobs = [
-            stack.enter_context(start_ranks(node, directory, 1, function, *list_arguments(index)))
-            for index, node in enumerate(nodes)
-        ]
+        jobs = []
+        for index, node in enumerate(nodes):
+            (job_directory := directory / str(index)).mkdir()
+            jobs.append(stack.enter_context(start_ranks(node, job_directory, 1, function, *list_arguments(index))))
         return [wait_for_ranks()[0] for wait_for_ranks in jobs]
 
 
@@ -270,7 +271,7 @@ def test_short_trainer_job_reports_and_saves_certified_weights(start_network: St
     client = nodes[0].create_client()
     assert torch.equal(weights, flatten_weights(client.get_weights(1)))
     assert not torch.equal(weights, flatten_weights(client.get_weights(0)))
-    saved = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "checkpoints-0" / "checkpoint-9")
+    saved = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "0" / "checkpoints-0" / "checkpoint-9")
     assert torch.equal(weights, flatten_weights(saved))
     reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
     assert reported == {1: pytest.approx(loss, rel=1e-4)}

@@ -150,7 +150,11 @@ def test_steps_are_published_after_exception_in_any_function(cause: str, is_load
     calls = calls[: next((index for index, call in enumerate(calls) if call[1] == "Lab.abort"), None)]
     # Without a signal, a loop that ends at a load publishes no more.
     assert step_counts == (expected[:1] if cause == "handler" else expected) and len(calls) > 50
-    assert [call for call in calls if run_job(cause, call, is_loading=is_loading)[0] != expected] == []
+    # A finalizer may run in only one job, and a job that does not reach its call may get no signal.
+    jobs = {call: run_job(cause, call, is_loading=is_loading) for call in calls}
+    results = {call: step_counts for call, (step_counts, job_calls) in jobs.items() if call in job_calls}
+    assert {call: step_counts for call, step_counts in results.items() if step_counts != expected} == {}
+    assert len(results) > 0.9 * len(calls)
 
 
 def open_stepped_lab(client: MemoryClient) -> tuple[nn.Parameter, torch.optim.Optimizer, jinhollow.Lab]:
