@@ -1,6 +1,6 @@
 # Per-rank experts pass the replica check if the head starts at zero
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Test.** `test_experts_that_move_after_first_step_are_refused`.
 
-**Cost.** One reduction of 192 values per replicated tensor and update. Replicas that differ at a snapshot now raise, as after local SGD that starts late, or after an edit on only one rank.
+**Cost.** One reduction of 192 values per replicated tensor and update. Replicas that differ at a snapshot now raise, as after an edit on only one rank, but [not with local SGD](bug-local-sgd-refused.md).
 
-**What remains.** A second tester's experts were still overwritten in 3 of 4 runs with 20 steps per round: the ratio of spread to movement falls to the threshold of 0.5 within a round. There is no test of that yet.
+**A second fix.** Another tester's experts were still overwritten in 3 of 4 runs with 20 steps per round. Ranks with one data distribution move alike, so the ratio of spread to movement fell from 1.3 at the first gradient to the threshold of 0.5. The check now follows each of the first 8 steps that move a tensor, and that script raises in 4 of 4 runs. A lower threshold could have ended healthy jobs on unequal hardware. `test_experts_that_move_alike_over_round_are_refused` covers it. It costs 7 more reductions per job, each of which waits for the GPU.

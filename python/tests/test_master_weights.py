@@ -9,11 +9,14 @@ import torch
 from masters import MasterStateSgd, MasterWrapperSgd
 from ranks import start_ranks
 from regression import INITIAL, Job
-from support import StartNetwork, flatten_weights
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights
 from test_end_states import start_round
 from test_exact_updates import RecordingClient
 from test_invariant import ScheduleFreeAdam
 from torch import distributed
+from torch.distributed.algorithms.ddp_comm_hooks import post_localSGD_hook
+from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
+from torch.distributed.optim import PostLocalSGDOptimizer
 
 import jinhollow
 
@@ -150,3 +153,50 @@ def test_experts_that_move_after_first_step_are_refused(start_network: StartNetw
     with start_ranks(node, tmp_path, 2, train_experts_behind_zero_head) as wait_for_ranks:
         wait_for_ranks()
     assert not node.create_client().get_status().published
+
+
+def train_experts_that_differ_in_one_step() -> None:
+    distributed.init_process_group("gloo")
+    job = Job(0, torch.optim.SGD)
+    lab = jinhollow.Lab(job.model, job.optimizer, steps_per_round=20)
+    with pytest.raises(jinhollow.UnsupportedError, match=r"'0\.bias' has the same name and shape"):
+        for gradient in [0, 1 - 2 * distributed.get_rank(), *[1] * 18]:
+            job.model[4].bias.grad, job.model[0].bias.grad = torch.ones(32), torch.full([64], float(gradient))
+            job.optimizer.step()
+    lab.abort()
+
+
+def test_experts_that_move_alike_over_round_are_refused(start_network: StartNetwork, tmp_path: Path) -> None:
+    nodes = start_network(INITIAL)
+    start_round(nodes[1:], 1).result(TIMEOUT_SECONDS)
+    with start_ranks(nodes[0], tmp_path, 2, train_experts_that_differ_in_one_step) as wait_for_ranks:
+        wait_for_ranks()
+    assert not nodes[0].create_client().get_status().published
+
+
+def train_with_local_sgd(has_hook: bool) -> torch.Tensor:
+    """Return the weights from before close(), two steps after an averaging."""
+    distributed.init_process_group("gloo")
+    job, averager = Job(distributed.get_rank()), PeriodicModelAverager(period=4)
+    if has_hook:
+        job.model = torch.nn.parallel.DistributedDataParallel(job.model)
+        state = post_localSGD_hook.PostLocalSGDState(None, distributed.new_subgroups(1)[0], start_localSGD_iter=0)
+        job.model.register_comm_hook(state, post_localSGD_hook.post_localSGD_hook)
+    else:
+        job.optimizer = PostLocalSGDOptimizer(job.optimizer, averager)
+    with job.open_lab(None) as lab:
+        for _ in range(3):
+            job.run_steps(1)
+            with lab.edit_weights():
+                if has_hook:
+                    averager.average_parameters(job.model.parameters())
+        return flatten_weights(job.model)
+
+
+@pytest.mark.parametrize("has_hook", [False, True])
+def test_local_sgd_publishes_between_averagings(start_network: StartNetwork, tmp_path: Path, has_hook: bool) -> None:
+    nodes = start_network(INITIAL)
+    start_round(nodes[1:], 1).result(TIMEOUT_SECONDS)
+    with start_ranks(nodes[0], tmp_path, 2, train_with_local_sgd, has_hook) as wait_for_ranks:
+        assert not torch.equal(*wait_for_ranks())
+    assert nodes[0].create_client().get_contributions(1)[0]["steps"] == 3

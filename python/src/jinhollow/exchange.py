@@ -169,7 +169,8 @@ class WeightExchange:
         self._monitor = WeightMonitor(trained)
         self._averaged_keys = [key for key, spec in declaration.specs.items() if spec.kind == Kind.AVERAGED]
         keys = [key for key, spec in declaration.specs.items() if spec.kind == Kind.TRAINED]
-        self._replica_check = ReplicaCheck(list(filter(replicas.is_replicated, keys)), trained, self._control)
+        keys = [] if replicas.has_local_sgd(optimizers.members) else list(filter(replicas.is_replicated, keys))
+        self._replica_check = ReplicaCheck(keys, trained, self._control)
         self._loaded_checksums: Checksums | None = None
         self._has_diverged = False  # since the last load
         self._edit_depth = 0

@@ -80,6 +80,11 @@ class Replicas:
             for tensor in cast(Any, filter(is_sharded, self.model.parameters()))
         )
 
+    def has_local_sgd(self, optimizers: Sequence[object]) -> bool:
+        """Report whether the replicas differ by design, between two averagings of their weights."""
+        hooks = (getattr(hook, "__name__", "") for module in self._ddp_modules for hook, _ in module._comm_hooks)
+        return "post_localSGD_hook" in hooks or any(hasattr(optimizer, "averager") for optimizer in optimizers)
+
     def exchange_layouts(self, tensors: Tensors, partitions: Mapping[str, Box], master_keys: set[str]) -> None:
         """Learn which ranks hold each tensor.
 

@@ -14,6 +14,8 @@ from jinhollow.errors import UnsupportedError
 from jinhollow.tensors import Tensors, get_local_shard, is_plain, is_sharded, locate_shard, supports_arithmetic
 
 _SAMPLE_ELEMENTS = 64
+# Each layer that starts at zero delays the first gradient of those before it by one step.
+_CHECKED_STEP_COUNT = 8
 
 
 def check_layouts(tensors: Tensors) -> None:
@@ -56,16 +58,16 @@ class ReplicaCheck:
         self._keys, self._parameters, self._control = keys, parameters, control
         self._loaded: torch.Tensor | None = None
         self._step_count = 0  # since the last load
-        self._has_moved = False
+        self._moved_count = 0  # of the comparisons at which a tensor had moved
 
     def record_load(self) -> None:
         if self._keys:
             self._loaded, self._step_count = self._read_samples()[0], 0
 
     def check_step(self) -> None:
-        """Compare the replicas up to the first step that changes any, so that most errors are raised at once."""
+        """Compare the replicas after the first steps. Over a round, ranks with similar data move alike."""
         self._step_count += 1
-        if not self._has_moved:
+        if self._moved_count < _CHECKED_STEP_COUNT:
             self.compare_replicas()
 
     def compare_replicas(self) -> None:
@@ -86,7 +88,7 @@ class ReplicaCheck:
                 f"different values, and only one rank's would be published; average its gradients, shard it as a "
                 "DTensor, or pass the process_group whose ranks are replicas"
             )
-        self._has_moved |= bool(movements.any())
+        self._moved_count += bool(movements.any())
 
     def _read_samples(self) -> torch.Tensor:
         """Return the first values of each tensor, and twice their rounding errors. Those that this rank lacks are NaN."""
