@@ -182,6 +182,7 @@ def test_step_that_hangs_is_published_as_it_is(monkeypatch: pytest.MonkeyPatch) 
 @pytest.mark.quick
 def test_swapped_weights_are_not_published(monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture) -> None:
     monkeypatch.setattr("jinhollow.publisher._STEP_SECONDS", 0.1)
+    monkeypatch.setattr("jinhollow.publisher._RESTORE_SECONDS", 0)
     signal.signal(signal.SIGTERM, lambda *_: None)
     weight, optimizer, lab = open_stepped_lab(client := MemoryClient())
     with lab:
@@ -202,15 +203,36 @@ def test_handler_may_close_lab_during_step() -> None:
     assert [update.tolist() for update in client.updates] == [[STEP_COUNT + 1] * 4] and not watcher._owners
 
 
+async def exit_on_signal(is_handled_by_loop: bool) -> None:
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM if is_handled_by_loop else signal.SIGUSR1, sys.exit)
+    signal.raise_signal(signal.SIGTERM)
+    await asyncio.sleep(TIMEOUT_SECONDS)
+
+
 @pytest.mark.quick
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-event-loop-hides-sigterm.md")
-def test_steps_are_published_if_later_event_loop_handles_signal() -> None:
-    async def exit_on_signal() -> None:
+@pytest.mark.parametrize("has_with_block", [False, True])
+@pytest.mark.parametrize("is_handled_by_loop", [False, True])
+def test_steps_are_published_if_later_event_loop_hides_signal(is_handled_by_loop: bool, has_with_block: bool) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL if is_handled_by_loop else lambda *_: sys.exit(0))
+    *_, lab = open_stepped_lab(client := MemoryClient())
+    with pytest.raises(SystemExit) as raised, lab if has_with_block else contextlib.nullcontext():
+        asyncio.run(exit_on_signal(is_handled_by_loop))
+    lab._close_at_exit()
+    lab.abort()
+    assert [update.tolist() for update in client.updates] == [[STEP_COUNT] * 4] and not raised.value.code
+
+
+@pytest.mark.quick
+@pytest.mark.parametrize(
+    ("error", "has_event_loop"), [(SystemExit, False), (ValueError, True), (KeyboardInterrupt, True)]
+)
+def test_other_exit_publishes_nothing(error: type[BaseException], has_event_loop: bool) -> None:
+    async def add_handler() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit)
-        signal.raise_signal(signal.SIGTERM)
-        await asyncio.sleep(TIMEOUT_SECONDS)
 
     *_, lab = open_stepped_lab(client := MemoryClient())
-    with contextlib.suppress(SystemExit), lab:
-        asyncio.run(exit_on_signal())
-    assert client.updates
+    with pytest.raises(error), lab:
+        if has_event_loop:
+            asyncio.run(add_handler())
+        raise error
+    assert not client.updates

@@ -15,7 +15,7 @@ import safetensors.torch
 import torch
 from ranks import start_ranks
 from regression import INITIAL
-from support import StartNetwork
+from support import TIMEOUT_SECONDS, StartNetwork
 from torch import distributed, nn
 from torch.distributed import fsdp
 
@@ -119,23 +119,69 @@ def test_validation_of_average_is_interrupted_before_publication(run_job: RunJob
     assert run_job(1, terminate_with_swapped_weights) == [{3}]
 
 
-def terminate_with_chained_handler() -> tuple[bool, set[int]]:
-    """Return whether SystemExit was raised, and the published step counts."""
+def restore_weights_without_finally(step_seconds: float) -> set[int]:
+    """The validation of 1 s outlasts the time after which other code is interrupted."""
+    jinhollow.termination._INTERRUPT_SECONDS, jinhollow.publisher._STEP_SECONDS = 0.1, step_seconds
     model, client = copy.deepcopy(INITIAL), CountingClient()
     optimizers = create_optimizers(model)
-    with suppress(SystemExit), jinhollow.Lab(model, optimizers, client=client):
-        previous_handler = signal.signal(signal.SIGTERM, lambda *arguments: previous_handler(*arguments))
-        run_steps(model, optimizers, 2)
-        optimizers[0].register_step_pre_hook(lambda *_: signal.raise_signal(signal.SIGTERM))
-        run_steps(model, optimizers, 1)
-        time.sleep(10)
+    with pytest.raises(SystemExit), jinhollow.Lab(model, optimizers, client=client):
+        run_steps(model, optimizers, 3)
+        trained_state = copy.deepcopy(model.state_dict())
+        model.load_state_dict(INITIAL.state_dict())
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(1 if step_seconds > 1 else TIMEOUT_SECONDS / 3)
+        model.load_state_dict(trained_state)
+        time.sleep(TIMEOUT_SECONDS / 3)
+    return client.step_counts
+
+
+LONG_SWAP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bug-sigterm-in-long-swap-without-finally.md"
+)
+
+
+@pytest.mark.parametrize("step_seconds", [TIMEOUT_SECONDS / 3, pytest.param(0.1, marks=LONG_SWAP)])
+def test_validation_of_average_may_end_before_publication(run_job: RunJob, step_seconds: float) -> None:
+    assert run_job(1, restore_weights_without_finally, step_seconds) == [{3}]
+
+
+def terminate_with_chained_handler(activity: str) -> tuple[bool, set[int]]:
+    """Return whether SystemExit was raised, and the published step counts."""
+    jinhollow.termination._INTERRUPT_SECONDS = jinhollow.termination._CHAINED_SECONDS = 0
+    model, client = copy.deepcopy(INITIAL), CountingClient()
+    optimizers = create_optimizers(model)
+
+    def handle_signal(number: int, frame: Any) -> None:
+        if activity == "unchained steps":
+            return
+        if callable(previous_handler):
+            previous_handler(number, frame)
+        elif activity != "checkpoint":
+            sys.exit()
+
+    with suppress(SystemExit):
+        with jinhollow.Lab(model, optimizers, client=client):
+            previous_handler = signal.signal(signal.SIGTERM, handle_signal)
+            run_steps(model, optimizers, 2)
+            with optimizers[0].register_step_pre_hook(lambda *_: signal.raise_signal(signal.SIGTERM)):
+                run_steps(model, optimizers, 1)
+            run_steps(model, optimizers, 2 * activity.endswith("steps"))
+            time.sleep(1)
         return False, client.step_counts
     return True, client.step_counts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-chained-handler-never-exits.md")
-def test_handler_that_calls_previous_one_ends_process(run_job: RunJob) -> None:
-    assert run_job(1, terminate_with_chained_handler) == [(True, {3})]
+NO_STEPS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bug-chained-handler-never-exits.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("activity", "must_exit"),
+    [("steps", True), ("unchained steps", False), ("checkpoint", False), pytest.param("idle", True, marks=NO_STEPS)],
+)
+def test_handler_that_calls_previous_one_ends_process(run_job: RunJob, activity: str, must_exit: bool) -> None:
+    assert run_job(1, terminate_with_chained_handler, activity) == [(must_exit, {3})]
 
 
 def publish_slow_snapshot() -> set[int]:

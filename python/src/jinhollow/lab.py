@@ -4,6 +4,7 @@ import atexit
 import enum
 import math
 import os
+import sys
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
@@ -345,10 +346,16 @@ class Lab:
     ) -> None:
         if error is None:
             self.close()
-        else:
+            return
+        try:
+            if not isinstance(error, Exception | KeyboardInterrupt) and self._state == _State.OPEN:
+                watcher.assume_hidden_signal()
+        finally:
             self._exit_after_error()
 
     def _close_at_exit(self) -> None:
+        if not hasattr(sys, "last_value") and self._state == _State.OPEN:  # No exception has ended the program.
+            watcher.assume_hidden_signal()
         if self._is_signalled():  # Otherwise a later atexit handler may call close().
             self._exit_after_error()
         self._warn_of_unpublished_steps()
@@ -439,6 +446,8 @@ class Lab:
         self._late_step_count += step_count
         self.dropped_step_count += step_count
         self._has_dropped_last_steps = True
+        if watcher.is_chained_exit_due:
+            exit_process()
 
     def _end_iteration(self) -> None:
         self._synchronize()

@@ -20,6 +20,8 @@ from jinhollow.weightlock import WeightLock
 
 # The time that an optimizer's step has to end. Then the weights are published as they are.
 _STEP_SECONDS = 5.0
+# A validation of swapped weights has as long. Then it is interrupted, and a `finally` block has this time to restore them.
+_RESTORE_SECONDS = 3.0
 # The time that a load has to end, and that a rank whose shards are needed has to answer.
 _REQUIRED_RANK_SECONDS = 20.0
 # The time after which rank 0 publishes without the replicas.
@@ -52,7 +54,7 @@ class Publisher:
         self._timeout = _REQUIRED_RANK_SECONDS if exchange.transfers.is_relayed else _OPTIONAL_RANK_SECONDS
         self._start_time = self._stop_time = self.end_time = math.inf
         self.awaits_restore = False
-        """Whether the loop has swapped other weights into the model. An exception may make it restore its own."""
+        """Whether the loop has kept other weights in the model for too long. An exception may make it restore its own."""
         self._wakeup = threading.Event()
         running_threads[self.stop] = None
         threading.Thread(target=self._run, name="jinhollow-publisher", daemon=True).start()
@@ -172,22 +174,23 @@ class Publisher:
             is_held = self._lock.try_claim(is_forced=seconds >= _STEP_SECONDS)
             # The loop may have swapped an average into the model, which it restores before its next step.
             is_ready = is_held and (self._lock.is_changing or self._exchange.has_accepted_weights())
-            must_wait, is_overdue, is_late, is_changed, is_changing = self._agree_on(
+            must_wait, is_overdue, is_restore_overdue, is_late, is_changed, is_changing = self._agree_on(
                 [
                     not is_ready,
                     seconds >= _REQUIRED_RANK_SECONDS,
+                    seconds >= _STEP_SECONDS + _RESTORE_SECONDS,
                     seconds >= _STEP_SECONDS,
                     is_held and not is_ready,
                     self._lock.is_changing,
                 ]
             )
-            self.awaits_restore = bool(is_changed)
+            self.awaits_restore = bool(is_changed and is_late)
             if not must_wait:
                 if is_changing and self._leader:
                     logger.warning("a step has not ended within %g s; publishing the weights as they are", seconds)
                 return
             self._lock.suspend_claim()
-            if is_changed and is_late:
+            if is_changed and is_restore_overdue:
                 raise RuntimeError("the weights were changed outside the optimizer's step")
             if is_overdue:
                 raise TimeoutError(f"a load or a publication has not ended within {_REQUIRED_RANK_SECONDS:g} s")

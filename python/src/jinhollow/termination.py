@@ -24,6 +24,8 @@ POLL_SECONDS = 0.1
 _INTERRUPT_SECONDS = 3.0
 # The further time that it has to return from native code.
 _NATIVE_SECONDS = 2.0
+# A loop that still steps this long after its handler has passed the signal on has set no flag. SIGKILL follows at 30 s.
+_CHAINED_SECONDS = 20.0
 # Nothing waits for a publication that has made no progress for this long, as on a GPU that hangs.
 _STALL_SECONDS = 10.0
 _SIGNALS = (signal.SIGTERM, signal.SIGURG) if os.name == "posix" else ()
@@ -62,12 +64,14 @@ class _WakeupSocket:
         self._reader.close()
         self._writer.close()
 
-    def install_descriptor(self) -> None:
+    def install_descriptor(self) -> bool:
+        """Return whether it was not installed."""
         previous = signal.set_wakeup_fd(self._writer.fileno(), warn_on_full_buffer=False)
         if previous != self._writer.fileno():
             self.install_count, self._previous = self.install_count + 1, None
             with suppress(OSError):  # It is -1, or closed.
                 self._previous = previous, os.fstat(previous)
+        return previous != self._writer.fileno()
 
     def restore_descriptor(self) -> None:
         descriptor = signal.set_wakeup_fd(-1)
@@ -111,6 +115,7 @@ class _Watcher:
     """The process's single watcher. Only the main thread can start or stop it, but any may poll it."""
 
     _is_acknowledged: bool
+    _is_chained: bool
     _owners: set[Callable[[], object]]
     _deferred_calls: list[Callable[[], object]]
 
@@ -132,6 +137,11 @@ class _Watcher:
         """Whether record_progress has not been called for a long time, all of it after this process's signal."""
         start_time = max(self._progress_time, self._signal_time if self._signal_time < math.inf else -math.inf)
         return time.monotonic() >= start_time + _STALL_SECONDS
+
+    @property
+    def is_chained_exit_due(self) -> bool:
+        """Whether the program's handler has passed the signal on to the one that it replaced, _CHAINED_SECONDS ago."""
+        return self._is_chained and time.monotonic() >= self._signal_time + _CHAINED_SECONDS
 
     @property
     def _signal_time(self) -> float:
@@ -189,6 +199,12 @@ class _Watcher:
             wakeup_socket.read_signals()
         return self._signal_time < math.inf
 
+    def assume_hidden_signal(self) -> None:
+        """Call it when the program exits. That counts as SIGTERM if an event loop may have hidden the signal."""
+        if _is_main_thread() and self._owners and self._socket and self._socket.install_descriptor():
+            self._socket.record_signal()
+            self.acknowledge_signal()
+
     def forward_signal(self) -> None:
         """Send SIGTERM to this process unless it has arrived."""
         if self._owners and not self.poll_signal():
@@ -245,6 +261,7 @@ class _Watcher:
             self._remove_hooks()  # The last owner was removed by another thread.
             signal.raise_signal(signal.SIGTERM)
         if number == signal.SIGTERM and (wakeup_socket := self._socket):
+            self._is_chained |= not self.has_default_action
             return wakeup_socket.record_signal()
         self._call_deferred_handlers()
         if self._must_interrupt:
@@ -279,7 +296,7 @@ class _Watcher:
                 signal.signal(number, signal.SIG_DFL)
         if self._socket:
             self._socket.restore_descriptor()
-        self._socket, self._is_acknowledged = None, False
+        self._socket, self._is_acknowledged, self._is_chained = None, False, False
         self._owners, self._progress_time = set(), -math.inf
         self._deferred_calls, self._is_deferring, self._may_defer = [], False, True
 
