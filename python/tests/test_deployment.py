@@ -176,7 +176,7 @@ def test_job_starts_with_empty_disk_and_keeps_update_when_preempted(
                 binary, tmp_path, f"roster propose --config {lab}/node.toml --set round_period={LONG_ROUND_SECONDS}s"
             )
         wait_until(lambda: own_client.get_status().round_period_seconds == LONG_ROUND_SECONDS)
-        round_number = own_client.get_status().round
+        round_number = own_client.get_status().decided_round + 1  # The status has its period before it opens.
         wait_until((tmp_path / f"training-{round_number}").exists)
         job.check_probes()
         assert not own_client.get_status().published

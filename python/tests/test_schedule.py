@@ -382,6 +382,17 @@ def test_termination_after_load_publishes_earlier_work(node: dict[str, Any], exp
     assert list(loop.node.submissions) == expected_rounds
 
 
+@pytest.mark.parametrize("outcome", [UploadState.LATE, UploadState.NOT_STORED])
+@pytest.mark.parametrize(("sync_seconds", "expected"), [(2, {1: (120, 10), 2: (122, 10)}), (5, {1: (120, 10)})])
+def test_late_update_of_termination_waits_for_next_round(
+    outcome: UploadState, sync_seconds: float, expected: dict[int, tuple[float, int]]
+) -> None:
+    loop = Loop(Node(outcome=outcome, upload_seconds=0, sync_seconds=sync_seconds)).run_steps(10)
+    loop.now = loop.termination_time = PERIOD
+    loop.run_actions()
+    assert loop.node.submissions == expected and loop.now <= PERIOD + 3
+
+
 def test_model_that_has_skipped_a_load_is_dropped_if_termination_restarts() -> None:
     loop = Loop(Node()).run_steps(120)
     loop.now += 10

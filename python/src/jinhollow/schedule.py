@@ -422,7 +422,9 @@ class Schedule:
         return min(stall_time, max(self._close_time, self._snapshot_time) + self.round.period_seconds)
 
     def _get_termination_deadline(self) -> float:
-        awaits_round = self.phase == Phase.CLOSING and self.weights.has_unpublished_steps
+        upload = self.view.find_upload(self.round.number)
+        is_late = upload is not None and upload.state in (UploadState.LATE, UploadState.NOT_STORED)
+        awaits_round = is_late or (self.phase == Phase.CLOSING and self.weights.has_unpublished_steps)
         deadline = self._termination_time + _TERMINATION_SECONDS if awaits_round else -math.inf
         return max(deadline, self._get_stall_time(_TERMINATION_SECONDS))
 
