@@ -15,3 +15,18 @@ Simulated, with `scenarios/scale/201-stalling-hosts.toml`. Cells are seconds fro
 
 **Failed: announcing the early results at every size.** A full node with an uplink of 20 Mbit/s then served results while it still uploaded its own update, which was lost
 (`TestFullNodeWithTheSlowestSupportedUplinkCountsFromItsFirstRound`). Small results travel during the vote anyway.
+
+## The download of the results
+
+With early attestations the slowest 1% of the labs waited for their own download. A trace of a node with a fifth of its declared rate showed two causes:
+
+- Its link still carried pieces for 0.6 s after the cut, so no chunk arrived within the hedge delay, and it repeated 32 requests. A node now repeats none while most of its sources owe a chunk.
+- A first window was two chunks of 256 KiB, which is five or more parts of a smaller model. The first announcers therefore got all requests. Windows now count in parts if those are smaller.
+
+| Simulated; seconds from the cut | Before | After | Limit of the links |
+|---|---|---|---|
+| `201-uneven-hosts`, the 99th percentile | 2.81 | 2.57 | 0.9 |
+| The same at true size | 2.17 | 2.01 | 0.9 |
+| 10 full nodes at 3.5 Mbit/s and 20 light ones, the last; worse of two seeds | 35.1 | 33.0 | 30.7 |
+| 15 at 100 Mbit/s and 45 light ones | 7.4 | 7.2 | 6.0 |
+| 45 at about 250 Mbit/s and 105 light ones | 3.04 | 3.00 | 2.0 |

@@ -45,6 +45,8 @@ type cluster struct {
 	signers map[certificate.ModelStatement]int
 	// partChunkCount starts as partChunks.
 	partChunkCount int64
+	// partBytes, if set, replaces partChunkCount.
+	partBytes int64
 	// drawNoteDelay, if set, replaces gossipDelay for notes.
 	drawNoteDelay func() time.Duration
 }
@@ -120,6 +122,9 @@ func (c *cluster) getModel(round uint64) Model {
 }
 
 func (c *cluster) GetBlobSize(blob Blob) int64 {
+	if blob.Kind == BlobPart && c.partBytes > 0 {
+		return c.partBytes
+	}
 	return ChunkBytes * map[BlobKind]int64{BlobPart: c.partChunkCount, BlobManifest: 1, BlobCheckpoint: checkpointChunks}[blob.Kind]
 }
 

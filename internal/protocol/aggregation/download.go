@@ -18,6 +18,8 @@ const (
 	// A peer's first window is initialTotalChunks divided by the number of full nodes, within these bounds. With larger ones,
 	// all nodes of a large network request their parts from the first few announcers.
 	initialTotalChunks, minInitialChunks, maxInitialChunks = 24, 2, 6
+	// minUnitTime lets parts of a few bytes share a round trip.
+	minUnitTime = 2 * time.Millisecond
 	// maxWindowBytes is the transport's limit on concurrent calls.
 	maxWindowBytes = 16 * ChunkBytes
 	// A light node's search for other sources waits for 3/2 of the time that the full nodes need for all, up to maxSearchDelayFactor times PollInterval.
@@ -78,10 +80,16 @@ type flowControl struct {
 	lastExtraCallAt, extraCallLifetime time.Duration
 }
 
-func (m *Machine) newFlowControl(fullNodeCount int) *flowControl {
-	initialWindowBytes := min(max(initialTotalChunks/fullNodeCount, minInitialChunks), maxInitialChunks) * ChunkBytes
+// getWindowUnit returns the bytes in which windows are counted: a chunk, or a smaller part that takes at least minUnitTime at the link rate.
+func getWindowUnit(config *genesis.Config) int {
+	linkBytes := int(config.Settings.LinkMbit * float64(minUnitTime.Microseconds()) / 8)
+	return min(max(newLightLoad(config).aggregateBits/8/GetPartCount(config), linkBytes, 1), ChunkBytes)
+}
+
+func (m *Machine) newFlowControl(fullNodeCount, unitBytes int) *flowControl {
+	initialWindowBytes := min(max(initialTotalChunks/fullNodeCount, minInitialChunks), maxInitialChunks) * unitBytes
 	options := fetch.Options{
-		MinWindowBytes: ChunkBytes, InitialWindowBytes: initialWindowBytes, MaxWindowBytes: maxWindowBytes,
+		MinWindowBytes: unitBytes, InitialWindowBytes: initialWindowBytes, MaxWindowBytes: maxWindowBytes,
 		QueueDelay: m.timing.MaxRoundTrip, MinTimeout: m.timing.RequestTimeout, KeepsOverdue: true,
 		Backoff: fetch.Backoff{Min: m.timing.MinRetryDelay, Max: m.timing.PollInterval},
 	}
@@ -116,7 +124,7 @@ type downloader struct {
 
 func (m *Machine) newDownloader() downloader {
 	return downloader{
-		downloads: map[Blob]*download{}, flow: m.newFlowControl(1), retrievalFlow: m.newFlowControl(1),
+		downloads: map[Blob]*download{}, flow: m.newFlowControl(1, ChunkBytes), retrievalFlow: m.newFlowControl(1, ChunkBytes),
 		refusingPeers: map[genesis.Participant]bool{}, openCallCounts: map[genesis.Participant]int{}, expiredCallCounts: map[genesis.Participant]int{},
 	}
 }
@@ -305,6 +313,10 @@ func (m *Machine) allowExtraCall(flow *flowControl) bool {
 // hedgeRequests repeats the pending requests of d to an idle announcer. Otherwise one slow neighbour would add a timeout to
 // every round (journal/overlapped-tail.md).
 func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
+	// While most sources owe a chunk, the limit is the own link.
+	if m.holdsForMostSources(func(peer genesis.Participant) bool { return flow.GetPendingBytes(peer) > 0 }) {
+		return
+	}
 	for _, s := range m.announcer.sources {
 		// Small parts share one announcer up to ChunkBytes. Otherwise each would take a round trip of its own.
 		pendingBytes := flow.GetPendingBytes(s.id)
@@ -365,16 +377,17 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 
 // isSlow is false while most sources seem slow. The cause is then the own link, and one source is too few (journal/source-selection.md).
 func (m *Machine) isSlow(peer genesis.Participant) bool {
-	if m.options.IsSlowPeer == nil || !m.options.IsSlowPeer(peer) {
-		return false
-	}
-	slowCount := 0
+	return m.options.IsSlowPeer != nil && m.options.IsSlowPeer(peer) && !m.holdsForMostSources(m.options.IsSlowPeer)
+}
+
+func (m *Machine) holdsForMostSources(predicate func(genesis.Participant) bool) bool {
+	count := 0
 	for _, s := range m.announcer.sources {
-		if m.options.IsSlowPeer(s.id) {
-			slowCount++
+		if predicate(s.id) {
+			count++
 		}
 	}
-	return 2*slowCount <= len(m.announcer.sources)
+	return 2*count > len(m.announcer.sources)
 }
 
 // rotateExtraPeers replaces, at intervals, the extra peers that are not delivering. If all are, it replaces the oldest,

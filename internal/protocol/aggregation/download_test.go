@@ -90,3 +90,29 @@ func TestRetrievalOfAnAggregateThatNoPeerHoldsFails(t *testing.T) {
 		}
 	}
 }
+
+// The downlink still carries pieces for 500 ms after the cut, so no chunk arrives within the hedge delay.
+func TestNoRequestIsRepeatedWhileMostSourcesOweAChunk(t *testing.T) {
+	const stripeCount = 8
+	c := newCluster(t, 14, 13, stripeCount)
+	light := c.nodes[13]
+	light.downlinkFreeAt = 500 * time.Millisecond
+	c.runRound()
+	if c.requireFinalized(1); len(light.fetches) != stripeCount*partChunks {
+		t.Errorf("the node has made %d calls, expected %d", len(light.fetches), stripeCount*partChunks)
+	}
+}
+
+func TestSmallPartsAreSpreadOverTheAnnouncers(t *testing.T) {
+	const partCount = 30
+	c := newCluster(t, 14, 13, partCount)
+	light := c.nodes[13]
+	c.config.Settings.LinkMbit, c.partBytes = 10, 2500
+	light.start(new(c.getModel(0)))
+	light.connect(c.nodes[0])
+	c.nodes[0].isSilent = true
+	light.input(0, func() { requireError(t, light.Receive(c.Now(), 0, encodeFalseAnnouncement(1, partCount, 0)), "") })
+	if c.RunFor(100 * time.Millisecond); len(light.fetches) != minInitialChunks {
+		t.Errorf("the first announcer has %d requests, expected %d", len(light.fetches), minInitialChunks)
+	}
+}

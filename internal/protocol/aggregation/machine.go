@@ -147,7 +147,7 @@ func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config, other
 	m.markDirty(now)
 	self, isMember := config.FindParticipant(m.options.Key)
 	if m.peerConfig == nil {
-		m.downloader.flow = m.newFlowControl(len(config.FullNodes))
+		m.downloader.flow = m.newFlowControl(len(config.FullNodes), getWindowUnit(config))
 	}
 	m.peerConfig, m.isFull, m.downloader.lightLoad = config, isMember && config.IsFull(self), newLightLoad(config)
 	m.downloader.flow.SetMinTimeout(min(max(m.downloader.lightLoad.estimateQueueTime(), m.timing.RequestTimeout), m.timing.CallTimeout))

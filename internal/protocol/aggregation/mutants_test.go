@@ -60,6 +60,8 @@ var mutants = [][4]string{
 	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
 	{"retrieval shares the windows", "download.go", "\tif d.reason == reasonRetrieved {", "\tif false {"},
 	{"no hedged requests", "download.go", "\t\tm.hedgeRequests(d, flow)", ""},
+	{"hedges while most sources are busy", "download.go", "flow.GetPendingBytes(peer) > 0 })", "flow.GetPendingBytes(peer) < 0 })"},
+	{"windows count whole chunks", "machine.go", "getWindowUnit(config))", "max(ChunkBytes, getWindowUnit(config)))"},
 	{"hedges on a busy link", "download.go", "state.receivedAt = now", ""},
 	{"conflicts are not reported", "attestation.go", "len(claims.byKey) < 2", "true"},
 	{"no release", "download.go", "m.ready.Releases = append(m.ready.Releases, d.blob)", ""},
