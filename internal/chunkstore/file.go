@@ -24,9 +24,9 @@ const spareFileName = "spare"
 // A chunk file of which a round uses less than 80% shrinks by 1/shrinkDivisor.
 const shrinkDivisor = 16
 
-// writeBehindBytes is the amount of received segments from which an fsync starts. No audit precedes the closing, and the
-// kernel keeps dirty pages for 30 s, so the first verdict would otherwise wait for the whole transfer to be written.
-const writeBehindBytes = 16 << 20
+// WriteBehindDelay is the time from a received segment to an fsync. No audit precedes the closing, and the kernel keeps
+// dirty pages for 30 s, so the first verdict would otherwise wait for the whole transfer to be written.
+const WriteBehindDelay = 250 * time.Millisecond
 
 const readRetryInterval = 5 * time.Second
 
@@ -42,8 +42,8 @@ type chunkFile struct {
 	slotBytes int
 	// slotCount counts the allocated slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
-	// unsyncedBytes have been received since the last fsync started.
-	unsyncedBytes atomic.Int64
+	// isSyncScheduled says that a timer of writeBehind has yet to read writeCount.
+	isSyncScheduled atomic.Bool
 	// unreadableOffsets holds the slots that recoverSegments could not read.
 	unreadableOffsets []int64
 
@@ -64,7 +64,6 @@ func (r *Round) syncWrites(writeCount int64) error {
 	f.syncLock <- struct{}{}
 	defer func() { <-f.syncLock }()
 	if f.syncError == nil && f.syncedCount < writeCount {
-		f.unsyncedBytes.Store(0)
 		f.syncedCount = f.writeCount.Load()
 		f.allocationLock <- struct{}{}
 		writtenSlotCount := f.slotCount.Load()
@@ -79,12 +78,31 @@ func (r *Round) syncWrites(writeCount int64) error {
 	return f.syncError
 }
 
-// writeBehind counts a completed write, and starts an fsync if that has reached writeBehindBytes. At most one such fsync waits.
-func (r *Round) writeBehind(byteCount int) {
-	if total := r.file.unsyncedBytes.Add(int64(byteCount)); total >= writeBehindBytes && total-int64(byteCount) < writeBehindBytes {
-		writeCount := r.file.writeCount.Add(1)
-		r.users.Go(func() { r.reportFailure(r.syncWrites(writeCount)) })
+// writeBehind syncs the completed writes after WriteBehindDelay. At most one such fsync waits.
+func (r *Round) writeBehind() {
+	if !r.file.isSyncScheduled.CompareAndSwap(false, true) {
+		return
 	}
+	time.AfterFunc(WriteBehindDelay, func() {
+		_ = r.runIfOpen(func() error {
+			// The writes during an earlier fsync share this one.
+			r.file.syncLock <- struct{}{}
+			<-r.file.syncLock
+			r.file.isSyncScheduled.Store(false)
+			return r.reportFailure(r.syncWrites(r.file.writeCount.Load()))
+		})
+	})
+}
+
+// syncFileName makes the name of the chunk file durable in the background, before any later syncWrites returns.
+func (r *Round) syncFileName() {
+	f := r.file
+	f.syncLock <- struct{}{}
+	r.users.Go(func() {
+		defer func() { <-f.syncLock }()
+		f.syncError = r.store.FS.SyncDirectory(r.store.Directory)
+		r.reportFailure(f.syncError)
+	})
 }
 
 func (s *Store) getFileName(round uint64) string {
@@ -114,7 +132,7 @@ func (r *Round) openFile() error {
 		File: file, slotBytes: r.GetFrameHeaderBytes() + r.SegmentBytes,
 		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
 	}
-	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {
+	if !isNew {
 		err = r.recoverSegments()
 	}
 	if err != nil {

@@ -113,6 +113,7 @@ func (s *Store) OpenRound(format update.Format, auditor Auditor) (*Round, error)
 		return nil, fmt.Errorf("open the payloads of round %d: %w", format.Round, err)
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.syncFileName()
 	if open := s.round.Swap(r); open != nil {
 		panic(fmt.Sprintf("chunkstore: round %d opens while round %d is open", r.Round, open.Round))
 	}

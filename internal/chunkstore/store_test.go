@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -137,15 +138,14 @@ func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
 
 func TestReceivedSegmentsAreSyncedBeforeTheirAudit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const parameterCount = 3 * writeBehindBytes
-		f := newFixture(t, memoryfs.New(), 1, parameterCount)
-		for _, frame := range f.payload.Frames {
+		f := newFixture(t, memoryfs.New(), 1, 300_000)
+		for index, frame := range f.payload.Frames {
 			f.require(f.receive(frame))
+			time.Sleep(WriteBehindDelay)
 			synctest.Wait()
-		}
-		durableBytes := newFixture(t, f.disk.CrashClone(nil), 1, parameterCount).ListStored()[f.payload.ID].Count() * f.ChunkBytes
-		if minBytes := writeBehindBytes - f.ChunkBytes; durableBytes < minBytes {
-			t.Errorf("%d bytes are durable without an audit, expected at least %d", durableBytes, minBytes)
+			if stored := newFixture(t, f.disk.CrashClone(nil), 1, 300_000).ListStored()[f.payload.ID]; stored.Count() != index+1 {
+				t.Fatalf("the chunks %b are durable without an audit, expected %d", stored, index+1)
+			}
 		}
 	})
 }

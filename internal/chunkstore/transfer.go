@@ -117,8 +117,10 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulByte
 		}
 		data, arrivals = rest, append(arrivals, Arrival{peer, id, isExpected})
 	}
+	if len(frames) > 0 {
+		defer r.writeBehind()
+	}
 	if len(frames) == 0 || r.storeFrames(frames, roots) == nil {
-		r.writeBehind(usefulBytes)
 		r.addResults(func(results *Results) {
 			if len(frames) > 0 || len(results.Arrivals) < maxQueuedSegments {
 				results.Arrivals = append(results.Arrivals, arrivals...)
