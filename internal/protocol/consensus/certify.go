@@ -104,6 +104,7 @@ func (r *Round) AdoptTrustedDecision(decision certificate.Decision) error {
 
 func (c *certification) setDecision(decision certificate.Decision) {
 	c.schedule.markCut()
-	c.decision, c.ready.Decision, c.ready.MustSync = &decision, &decision, true
+	// The record needs no fsync: the archive has the decision before anything depends on it.
+	c.decision, c.ready.Decision = &decision, &decision
 	c.appendRecord(decision.Append([]byte{recordDecision}))
 }
