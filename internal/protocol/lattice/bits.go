@@ -148,6 +148,13 @@ func (c *Counter) Add(mask uint64) {
 	}
 }
 
+// Subtract decrements the counts that mask selects, which are positive.
+func (c *Counter) Subtract(mask uint64) {
+	for level := 0; mask != 0; level++ {
+		c[level], mask = c[level]^mask, ^c[level]&mask
+	}
+}
+
 // Get returns the count at index.
 func (c *Counter) Get(index int) int {
 	count := 0

@@ -6,7 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// cutCounter counts the endorsements of the round's cuts, which differ only in the newest ones. It keeps the results of a common
+// cutCounter counts the verdicts of the round's cuts, which differ only in the newest ones. It keeps the results of a common
 // frontier, which every cut so far sees. Further endorsements never undo a result, so a cut counts only the pieces that are still
 // unendorsed there (journal/event-loop-cost.md).
 type cutCounter struct {
@@ -15,10 +15,35 @@ type cutCounter struct {
 	// unendorsed holds the result of common for eligible by stripe, or nil if that is outdated. It is nil before the first cut.
 	unendorsed       []lattice.Bits
 	lastFailedStripe int
+	// approvalCounts holds, by word of slots, the approvals that approvalFrontier sees.
+	approvalFrontier dag.Frontier
+	approvalCounts   []lattice.Counter
 }
 
 func newCutCounter(layout *availability.Layout, graph *dag.Graph) *cutCounter {
-	return &cutCounter{common: NewEndorsementCounter(layout, graph.Space), current: NewEndorsementCounter(layout, graph.Space), eligible: graph.GetEligible()}
+	return &cutCounter{
+		common: NewEndorsementCounter(layout, graph.Space), current: NewEndorsementCounter(layout, graph.Space), eligible: graph.GetEligible(),
+		approvalFrontier: make(dag.Frontier, layout.GetNodeCount()), approvalCounts: make([]lattice.Counter, len(graph.GetEligible())),
+	}
+}
+
+// removeUnapproved removes from slots those for which frontier sees fewer than threshold approvals.
+func (c *cutCounter) removeUnapproved(frontier dag.Frontier, slots lattice.Bits, threshold int) {
+	for creator, event := range frontier {
+		previous := c.approvalFrontier[creator]
+		if event == previous {
+			continue
+		}
+		c.approvalFrontier[creator] = event
+		before, after := previous.GetApproved(), event.GetApproved()
+		for index := range c.approvalCounts {
+			c.approvalCounts[index].Add(after.Word(index) &^ before.Word(index))
+			c.approvalCounts[index].Subtract(before.Word(index) &^ after.Word(index))
+		}
+	}
+	for index := range slots {
+		slots[index] &= c.approvalCounts[index].AtLeast(threshold)
+	}
 }
 
 // lowerCommon makes each entry of the common frontier a first-branch event whose endorsements frontier sees, or nil.
@@ -28,10 +53,13 @@ func (c *cutCounter) lowerCommon(frontier dag.Frontier) {
 		c.unendorsed = make([]lattice.Bits, c.common.layout.GetStripeCount())
 	}
 	for creator, event := range frontier {
+		previous := c.common.frontier[creator]
+		if event == previous {
+			continue
+		}
 		if event != nil && !event.FirstBranch {
 			event = nil
 		}
-		previous := c.common.frontier[creator]
 		if !isFirstCut && event.GetHeight() >= previous.GetHeight() {
 			continue
 		}

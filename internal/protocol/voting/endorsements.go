@@ -17,18 +17,7 @@ func findAcceptable(counter *cutCounter, frontier dag.Frontier, candidates latti
 	if acceptable.IsEmpty() {
 		return acceptable
 	}
-	// The missing approvals are counted, because they are few.
-	misses, approverCount, completeCount := make([]lattice.Counter, len(candidates)), 0, 0
-	for creator := 0; creator < len(frontier) && completeCount < threshold; creator++ {
-		if approved := frontier[creator].GetApproved(); approved != nil {
-			if approverCount++; !countMisses(misses, candidates, approved) {
-				completeCount++
-			}
-		}
-	}
-	for index := range acceptable {
-		acceptable[index] &^= misses[index].AtLeast(max(approverCount-threshold+1, 0))
-	}
+	counter.removeUnapproved(frontier, acceptable, threshold)
 	if acceptable.IsEmpty() {
 		return acceptable
 	}
