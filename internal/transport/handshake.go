@@ -217,8 +217,8 @@ func getDescriptorShare() int {
 }
 
 func (h *Host) acceptConnections() {
-	pending := make([]func(), min(getDescriptorShare(), MaxPendingHandshakes))
-	for index := 0; ; index = (index + 1) % len(pending) {
+	var pending pendingHandshakes
+	for {
 		raw, err := h.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && h.ctx.Err() != nil {
 			return
@@ -228,18 +228,13 @@ func (h *Host) acceptConnections() {
 			time.Sleep(RedialBackoff.Min)
 			continue
 		}
-		if pending[index] != nil {
-			pending[index]()
-		}
-		ctx, cancel := context.WithCancel(h.ctx)
-		done := make(chan struct{})
-		pending[index] = func() {
-			cancel()
-			<-done
-		}
+		// After a restart or an outage, all light nodes dial at once.
+		h.mutex.Lock()
+		lightCount := len(h.config.Members) - len(h.config.FullNodes)
+		h.mutex.Unlock()
+		ctx, finish := pending.add(h.ctx, min(getDescriptorShare(), MaxPendingHandshakes+lightCount))
 		h.goroutines.Go(func() {
-			defer close(done)
-			defer cancel()
+			defer finish()
 			if err := h.acceptConnection(ctx, raw); err != nil {
 				h.logger.Debug("inbound connection refused", "address", raw.RemoteAddr(), "error", err)
 			}

@@ -78,7 +78,7 @@ const (
 	MaxControlBytesPerSecond = 16 << 20
 	// MaxConnectionsPerSecond bounds the connections accepted from one peer.
 	MaxConnectionsPerSecond = 10
-	// MaxPendingHandshakes bounds the unauthenticated inbound connections; the oldest is closed to admit another.
+	// MaxPendingHandshakes bounds the unauthenticated inbound connections, beyond one per light node; the oldest is closed to admit another.
 	MaxPendingHandshakes = 1024
 )
 
