@@ -26,6 +26,10 @@ const MaxSubflows = 64
 // window by what the process reads, and starts at 64 KiB.
 const minReceiveWindowBytes = 512 << 10
 
+// maxWakeupBytes is the part of a segment for which Read waits at once. A paced subflow delivers single packets, and a
+// wakeup costs several times as much as decrypting one.
+const maxWakeupBytes = 16 << 10
+
 // A segment costs two system calls and two goroutine switches, whatever its size. A sender makes at most one below
 // smallSegmentBytes per Write, and Read delays those beyond smallSegmentLimit.
 const smallSegmentBytes = 1 << 10
@@ -185,7 +189,7 @@ func (g *Group) Read(buffer []byte) (int, error) {
 			return 0, g.closeWithCause(net.ErrClosed)
 		}
 	}
-	count, err := g.current.subflow.Read(buffer[:min(uint64(len(buffer)), uint64(g.current.unreadBytes))])
+	count, err := readPending(g.current.subflow.Conn, buffer[:min(uint64(len(buffer)), uint64(g.current.unreadBytes))], int(min(g.current.unreadBytes, maxWakeupBytes)))
 	if err != nil {
 		return count, g.closeWithCause(err)
 	}

@@ -21,7 +21,7 @@ import (
 func WrapSocket(connection net.Conn) net.Conn {
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
 		if raw, err := socket.SyscallConn(); err == nil {
-			return &rawSocket{connection, raw}
+			return &rawSocket{Conn: connection, raw: raw, lowWaterMark: 1}
 		}
 	}
 	return connection
@@ -33,6 +33,8 @@ const maxRawCallBytes = 512 << 10
 type rawSocket struct {
 	net.Conn
 	raw syscall.RawConn
+	// lowWaterMark is the value of SO_RCVLOWAT. It requires the read lock of raw.
+	lowWaterMark int32
 }
 
 // transferBytes makes one read or write system call. buffer is not empty.
@@ -48,13 +50,35 @@ func transferBytes(call, descriptor uintptr, buffer []byte) (int, syscall.Errno)
 	}
 }
 
-func (s *rawSocket) Read(buffer []byte) (count int, err error) {
+func (s *rawSocket) Read(buffer []byte) (int, error) { return s.readPending(buffer, 1) }
+
+// readPending is Read for a connection whose peer has written at least pendingBytes further bytes. If none has arrived, it
+// waits for that many, so that the kernel does not wake the process for each packet.
+func readPending(connection net.Conn, buffer []byte, pendingBytes int) (int, error) {
+	if s, isRaw := connection.(*rawSocket); isRaw {
+		return s.readPending(buffer, pendingBytes)
+	}
+	return connection.Read(buffer)
+}
+
+// setLowWaterMark sets the number of bytes from which the socket counts as readable.
+func (s *rawSocket) setLowWaterMark(descriptor uintptr, byteCount int) {
+	s.lowWaterMark = int32(byteCount)
+	unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&s.lowWaterMark)), unsafe.Sizeof(s.lowWaterMark), 0)
+}
+
+func (s *rawSocket) readPending(buffer []byte, pendingBytes int) (count int, err error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(descriptor uintptr) (isDone bool) {
 		count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
+		if errno == syscall.EAGAIN && int32(pendingBytes) != s.lowWaterMark {
+			s.setLowWaterMark(descriptor, pendingBytes)
+			// Bytes below the previous mark may have arrived without a notification.
+			count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
+		}
 		return errno != syscall.EAGAIN
 	})
 	switch {

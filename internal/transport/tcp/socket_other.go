@@ -25,6 +25,10 @@ func writeVector(connection net.Conn, header, body []byte) error {
 	return err
 }
 
+func readPending(connection net.Conn, buffer []byte, _ int) (int, error) {
+	return connection.Read(buffer)
+}
+
 func enlargeReceiveBuffer(net.Conn, int) {}
 
 // LimitUnsentBytes does nothing outside Linux.
