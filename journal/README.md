@@ -40,6 +40,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [flooders](flooders.md) | Flooders, early cutters and dripping full nodes |
 | [fork-floods](fork-floods.md) | Fork floods |
 | [resource-layer](resource-layer.md) | One resource layer |
+| [slow-relays](slow-relays.md) | Hedged requests and second subscriptions, so that a layer of the vote waits for no slow relay |
 | [control-plane-cost](control-plane-cost.md) | The cost of the control plane |
 | [event-loop-cost](event-loop-cost.md) | The cost of the event loop |
 | [signature-checks](signature-checks.md) | Signature checks in vector lanes |

@@ -38,6 +38,9 @@ func (r *Round) addAnnouncement(list *heightList, p *peer, stream int) {
 func (r *Round) receiveAnnouncements(p *peer, batch *Batch) error {
 	checksums, eventCount := batch.Checksums, 0
 	err := visitHeights(batch.Announcements, len(r.streams), func(stream int, height uint32) {
+		if batch.Handshake == Batch_HANDSHAKE_NONE {
+			r.recordGap(stream, height)
+		}
 		if r.recordClaim(p, stream, height); stream >= r.creatorCount {
 			return
 		}

@@ -1,8 +1,8 @@
 // Package gossip disseminates one round's events, notes and keys between neighbouring full nodes.
 //
-// Each creator's items travel down their own spanning tree: a node subscribes to a creator at exactly one neighbour,
-// so it normally receives every item once. All neighbours also announce their heights, lazily. An announced item that
-// does not arrive is requested from an announcer, which becomes the new upstream if it delivers.
+// Each creator's items travel down their own spanning tree: a node subscribes to a creator at one neighbour, and on the fast
+// links of a large network at a second one. All neighbours also announce their heights, lazily. An announced item that does not arrive is
+// requested from an announcer, which becomes the new upstream if it delivers.
 //
 // Like package consensus, this package is deterministic and does no I/O: time and messages go in, and Ready says what
 // to persist and then what to send. Nothing in it is safe for concurrent use.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -38,7 +39,9 @@ type keyTable struct {
 	keyIndexes [][]int32
 	// unmatchedKeys holds, by participant, reveals that match no payload hash yet. A key may precede its header.
 	unmatchedKeys [][]unmatchedKey
-	table         certificate.Table
+	// hedgedKeys holds the participants whose key has had a gap.
+	hedgedKeys lattice.Set[int]
+	table      certificate.Table
 	// floodsKeys says that the node has released pads. A reconstructed key starts at a node that is not the root of its tree.
 	floodsKeys bool
 }

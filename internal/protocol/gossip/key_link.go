@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 // A full node's key travels down that node's tree. The other neighbours get an announcement, at once unless the node is overloaded, and request the
@@ -21,8 +22,8 @@ type keyLink struct {
 	knownKeys, requestedKeys lattice.Set[int]
 	// The first offeredKeyCount keys are sent, announced or known to it.
 	offeredKeyCount int
-	// unsentKeyAnnouncements is the next Batch.KeyAnnouncements.
-	unsentKeyAnnouncements []byte
+	// unsentKeyAnnouncements and unsentKeyRequests are the next Batch.KeyAnnouncements and Batch.KeyRequests.
+	unsentKeyAnnouncements, unsentKeyRequests []byte
 	// missingKeys holds its announcements of keys that this node lacked, oldest first.
 	missingKeys []announcedKey
 }
@@ -52,6 +53,7 @@ func (r *Round) receiveKeyAnnouncements(p *peer, data []byte) error {
 		key := announcedKey{binary.BigEndian.Uint16(entry), binary.BigEndian.Uint16(entry[keyPrefixBytes:]), r.now}
 		if !r.matchAnnouncedKey(p, key) && len(p.missingKeys) < maxKeysPerLab*len(r.keyIndexes) {
 			p.missingKeys = append(p.missingKeys, key)
+			r.recordKeyGap(p, key)
 			r.announceTimer.Arm(r.now + r.repairTimeout)
 		}
 	}
@@ -109,17 +111,20 @@ func (r *Round) writeKeys(out *outbox) {
 
 // writeKeyRequests requests an overdue key from every neighbour that announced it, so that faulty ones delay it only once.
 func (r *Round) writeKeyRequests(out *outbox) {
-	for p := out.peer; len(p.missingKeys) > 0; p.missingKeys = p.missingKeys[1:] {
+	p := out.peer
+	for ; len(p.missingKeys) > 0; p.missingKeys = p.missingKeys[1:] {
 		key := p.missingKeys[0]
 		if r.matchAnnouncedKey(p, key) {
 			continue
 		}
 		if dueAt := key.receivedAt + r.repairTimeout; dueAt > r.now {
 			r.announceTimer.Arm(max(dueAt, r.nextFlush))
-			return
+			break
 		}
-		batch := out.reserve(keyPrefixBytes)
-		batch.KeyRequests = binary.BigEndian.AppendUint16(batch.KeyRequests, key.participant)
+		p.unsentKeyRequests = binary.BigEndian.AppendUint16(p.unsentKeyRequests, key.participant)
+	}
+	if requests := machine.Take(&p.unsentKeyRequests); len(requests) > 0 {
+		out.reserve(len(requests)).KeyRequests = requests
 	}
 }
 

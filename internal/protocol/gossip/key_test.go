@@ -108,17 +108,18 @@ func TestSlowTreesCauseFewCopiesOfAKey(t *testing.T) {
 	}
 }
 
-func TestAnnouncedKeyIsRequestedAfterTheRepairTimeout(t *testing.T) {
+func TestAnnouncedKeyIsRequestedAfterTheHedgeDelayAndTheRepairTimeout(t *testing.T) {
 	n := newNetwork(t, 4)
-	node, timeout := n.newNodeAfterHandshake(), timing.New(n.Config).RepairTimeout()
+	node, schedule := n.newNodeAfterHandshake(), timing.New(n.Config)
+	hedgeDelay, timeout := schedule.HedgeDelay(), schedule.RepairTimeout()
 	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{KeyAnnouncements: []byte{0, 2, 9, 9}})))
-	for _, now := range []time.Duration{0, timeout - 1, timeout + timing.New(n.Config).GossipTick()} {
+	for _, now := range []time.Duration{0, hedgeDelay - 1, hedgeDelay, timeout - 1, timeout + schedule.GossipTick()} {
 		node.Tick(now)
 		var requests []byte
 		for _, message := range node.Ready().Messages {
 			editBatch(t, message.Data, func(batch *Batch) { requests = append(requests, batch.KeyRequests...) })
 		}
-		if slices.Equal(requests, []byte{0, 2}) != (now > timeout) {
+		if slices.Equal(requests, []byte{0, 2}) != (now == hedgeDelay || now > timeout) {
 			t.Errorf("the key requests at %v are %v, with a timeout of %v", now, requests, timeout)
 		}
 	}

@@ -14,11 +14,11 @@ func getSiteDelay(from, to int) time.Duration {
 	return [3][3]time.Duration{{1, 50, 90}, {50, 1, 125}, {90, 125, 1}}[from%3][to%3] * time.Millisecond
 }
 
-// measureFinality returns the time from the first cut to the last certificate. Without pings the trees minimize hops.
+// measureFinality returns the time from the first cut to the last certificate, on the trees alone. Without pings the trees minimize hops.
 // The first liarCount nodes claim that all their links have no delay.
 func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Duration {
 	n := newNetwork(t, count)
-	n.getDelay, n.adoptsDecisions = getSiteDelay, false
+	n.getDelay, n.adoptsDecisions, n.discardsGaps = getSiteDelay, false, true
 	n.connectAll()
 	for index, node := range n.nodes {
 		if !hasPings || index < liarCount {
@@ -82,7 +82,7 @@ const spreadResolution = 5 * time.Millisecond
 // the first link notes, and the others publish 5 s later.
 func measureSpreadAfterCrashes(n *network, reportsLosses bool) time.Duration {
 	count := len(n.nodes)
-	n.getDelay, n.adoptsDecisions = getSiteDelay, false
+	n.getDelay, n.adoptsDecisions, n.discardsGaps = getSiteDelay, false, true
 	n.connectAll()
 	n.RunUntil(4 * time.Second)
 	for index := range count / 10 {

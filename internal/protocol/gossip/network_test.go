@@ -37,6 +37,8 @@ type network struct {
 	filter func(from, to int, message []byte) []byte
 	// adoptsDecisions makes nodes fetch a neighbour's certificate, as package node does.
 	adoptsDecisions bool
+	// discardsGaps prevents hedged requests.
+	discardsGaps bool
 }
 
 type testNode struct {
@@ -105,7 +107,9 @@ func (n *network) apply(index int, input func(node *testNode)) {
 	if node.isFrozen {
 		return
 	}
-	input(node)
+	if input(node); n.discardsGaps {
+		node.gaps = nil
+	}
 	for hasInput := true; hasInput; {
 		ready := node.Ready()
 		n.handleReady(node, ready)
@@ -246,6 +250,7 @@ func (n *network) sumStatistics() (total Statistics) {
 		total.MessagesReceived += statistics.MessagesReceived
 		total.ItemsReceived += statistics.ItemsReceived
 		total.DuplicateItems += statistics.DuplicateItems
+		total.HedgedRequests += statistics.HedgedRequests
 		total.RepairRequests += statistics.RepairRequests
 	}
 	return total

@@ -17,10 +17,13 @@ type peer struct {
 	account *account
 	// isBase is false for a rotating neighbour, whose link is short-lived.
 	isBase bool
-	delays []uint32 // Through this base neighbour to each creator.
+	// mayBeBackup holds for a base neighbour on a fast link, in a network whose paths have several relays.
+	mayBeBackup bool
+	delays      []uint32 // Through this base neighbour to each creator.
 	// joined is set by the neighbour's handshake. Until then it may be in another round, so it is sent only a handshake.
 	joined bool
 	reliability
+	responseTimer
 	ping
 
 	claimed       []uint32           // The heights that it announced or sent.
@@ -69,6 +72,7 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		unsent: lattice.NewSet[int](streamCount), unannounced: lattice.NewSet[int](streamCount), unrequested: lattice.NewSet[int](streamCount),
 		requestCredit: requestCredit{requestedRuns: map[int]requestedRuns{}},
 	}
+	p.mayBeBackup = p.isBase && r.topology.isLarge() && r.canAffordBackup(id)
 	r.updateDelays(p)
 	r.peers = append(r.peers, p)
 	r.peersByCreator[creator] = p
@@ -76,6 +80,8 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		creator := genesis.Creator(index)
 		if route.upstream == nil || !route.repaired && r.rankUpstream(p, creator) < r.rankUpstream(route.upstream, creator) {
 			r.setUpstream(creator, p, false)
+		} else {
+			r.updateBackup(creator)
 		}
 	}
 	r.scheduleFlush()

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
@@ -36,6 +37,7 @@ type Round struct {
 	streams        []stream // Indexed by kind*creatorCount + creator.
 	routes         []route  // By creator.
 	repairs        []*repair
+	gaps           []gap   // Oldest first.
 	peers          []*peer // In the order of AddPeer.
 	peersByCreator []*peer
 	accounts       []*account // By creator; nil until its first link.
@@ -81,9 +83,12 @@ type stream struct {
 	notes     []*SignedNote // notes[i] has sequence i+1. Events stay in the consensus layer.
 	noteBytes int
 	// isFull says that a valid next note has exceeded MaxStreamBytes, so the creator is faulty.
-	isFull   bool
-	repair   *repair
-	delivery delivery
+	isFull bool
+	hedge  hedge
+	repair *repair
+	// repairedHeight is the claim of the neighbour that a repair has asked last.
+	repairedHeight uint32
+	delivery       delivery
 }
 
 // New returns the Round of a full node, with a new consensus.Round.
@@ -105,7 +110,7 @@ func Wrap(core *consensus.Round, options Options) *Round {
 		repairTimeout: schedule.RepairTimeout(), backlog: dag.NewBacklog(core.GetGraph()),
 		streams: make([]stream, streamKindCount*count), routes: make([]route, count),
 		peersByCreator: make([]*peer, count), accounts: make([]*account, count), queuedNotes: map[queuedStream]uint32{},
-		keyTable: keyTable{keyIndexes: make([][]int32, memberCount), unmatchedKeys: make([][]unmatchedKey, memberCount)},
+		keyTable: keyTable{keyIndexes: make([][]int32, memberCount), unmatchedKeys: make([][]unmatchedKey, memberCount), hedgedKeys: lattice.NewSet[int](memberCount)},
 	}
 }
 
@@ -153,7 +158,8 @@ func (r *Round) Tick(now time.Duration) {
 	r.runLinkTimers()
 	announceDue := r.announceTimer.Expire(r.now)
 	repairDue := len(r.repairs) > 0 && r.getRepairTime() <= r.now
-	if r.flushTimer.Expire(r.now) || announceDue || repairDue {
+	hedgeAt, hasGap := r.getHedgeTime()
+	if r.flushTimer.Expire(r.now) || announceDue || repairDue || hasGap && hedgeAt <= r.now {
 		r.processInbox()
 		r.flushDue, r.announceDue = true, r.announceDue || announceDue
 	} else if r.backlog.IsBehind() {
@@ -170,6 +176,7 @@ func (r *Round) GetNextTick() (at time.Duration, ok bool) {
 	next.Merge(r.reportTimer.Get())
 	next.Merge(r.rerouteTimer.Get())
 	next.Merge(r.core.GetNextTick())
+	next.Merge(r.getHedgeTime())
 	// The tick is in the future, so that the caller takes its other input first.
 	next.Merge(r.now+1, r.backlog.IsBehind())
 	if len(r.repairs) > 0 {
@@ -228,6 +235,8 @@ func (r *Round) getBaseTick() time.Duration {
 
 func (r *Round) flush() {
 	r.updateRepairTimeout()
+	r.shedRedundancy()
+	r.sendHedgedRequests()
 	r.expireRepairs()
 	r.discardCompletedRepairs()
 	r.flushTimer.Clear()

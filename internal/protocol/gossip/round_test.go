@@ -23,7 +23,7 @@ func TestEachEventArrivesOnce(t *testing.T) {
 		n.publishAll(time.Second)
 		n.RunUntil(time.Minute)
 		n.requireDecision()
-		if total := n.sumStatistics(); total.RepairRequests*100 > total.ItemsReceived || total.ItemsReceived < 3*count*(count-1) {
+		if total := n.sumStatistics(); (total.HedgedRequests+total.RepairRequests)*100 > total.ItemsReceived || total.ItemsReceived < 3*count*(count-1) {
 			t.Errorf("%d nodes: %+v", count, total)
 		}
 		if index := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.core.Load.GetLag(node.now) != 0 }); index >= 0 {
@@ -37,6 +37,7 @@ func TestEachEventArrivesOnce(t *testing.T) {
 
 func TestTreesAreRepairedAroundFrozenNodes(t *testing.T) {
 	n := newNetwork(t, 40)
+	n.discardsGaps = true
 	n.connectAll()
 	n.RunUntil(time.Second)
 	for _, node := range n.nodes[:n.Config.FaultBound()] {

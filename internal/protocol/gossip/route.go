@@ -15,13 +15,15 @@ type route struct {
 	upstream *peer // nil for this node's own items and while it has no neighbour.
 	// repaired is set if upstream was chosen because it delivered, and not by its delay in the Topology.
 	repaired bool
+	// backup is a second subscription, so that one slow relay delays nothing. It may be nil.
+	backup *peer
 }
 
 // reliability is what a neighbour has done as a source.
 type reliability struct {
 	// failureCount is the number of items, since it last delivered a new one, that were overdue from it.
 	failureCount int
-	// duplicateScore is a decaying count of the items that it delivered after another neighbour.
+	// duplicateScore is a decaying count of the repaired items that it delivered after another neighbour.
 	duplicateScore int
 }
 
@@ -47,6 +49,7 @@ func (r *Round) reselectUpstreams(isSelected func(route) bool) {
 	for index, route := range r.routes {
 		creator := genesis.Creator(index)
 		if !isSelected(route) {
+			r.updateBackup(creator)
 			continue
 		}
 		var best *peer
@@ -61,11 +64,39 @@ func (r *Round) reselectUpstreams(isSelected func(route) bool) {
 
 // setUpstream moves the subscription to a creator to p, which may be nil.
 func (r *Round) setUpstream(creator genesis.Creator, p *peer, repaired bool) {
-	previous := r.routes[creator].upstream
-	if creator == r.self || previous == p {
-		return
+	if route := &r.routes[creator]; creator != r.self && route.upstream != p {
+		r.moveSubscription(creator, route.upstream, p)
+		route.upstream, route.repaired = p, repaired
 	}
-	r.routes[creator] = route{upstream: p, repaired: repaired}
+	r.updateBackup(creator)
+}
+
+// minBackupMbitPerNode is the capacity, per full node, from which a second copy of a round's gossip takes under 0.2 s of a link.
+const minBackupMbitPerNode = 1.0 / 3
+
+// canAffordBackup reports whether the link to neighbor may carry second copies. On a slower one they cost more than a hedged request.
+func (r *Round) canAffordBackup(neighbor genesis.Participant) bool {
+	return min(r.config.CapacityMbit(neighbor), r.config.CapacityMbit(r.config.FullNodes[r.self])) >= minBackupMbitPerNode*float64(r.creatorCount)
+}
+
+// updateBackup subscribes to a creator whose items pass a relay at the best-ranked further neighbour (journal/slow-relays.md).
+func (r *Round) updateBackup(creator genesis.Creator) {
+	route := &r.routes[creator]
+	isRelayed := route.upstream != nil && route.upstream.creator != creator
+	var best *peer
+	for _, p := range r.peers {
+		if isRelayed && p.mayBeBackup && p != route.upstream && (best == nil || r.rankUpstream(p, creator) < r.rankUpstream(best, creator)) {
+			best = p
+		}
+	}
+	if best != route.backup {
+		r.moveSubscription(creator, route.backup, best)
+		route.backup = best
+	}
+}
+
+// moveSubscription tells previous and p, which may be nil, that the route of creator changes.
+func (r *Round) moveSubscription(creator genesis.Creator, previous, p *peer) {
 	if previous != nil {
 		previous.subscriptionsChanged = true
 	}
@@ -161,11 +192,12 @@ type delivery struct {
 // recordDelivery takes an unverified item. It counts for its sender only in confirmDelivery.
 func (r *Round) recordDelivery(p *peer, stream int, sequence uint32) {
 	s := &r.streams[stream]
+	isHedged := r.recordHedgeAnswer(p, stream, sequence)
 	// Near the deadline, duplicates result from isUrgentHeader and show no delay.
-	if held := r.getHeldHeight(stream); sequence <= held && !r.isNearDeadline() {
+	if held := r.getHeldHeight(stream); sequence <= held && sequence <= s.repairedHeight && !r.isNearDeadline() {
 		p.duplicateScore = min(p.duplicateScore+1, (timing.MaxRepairScale-1)*duplicatesPerStep)
 	} else if sequence == held+1 && !r.isLinked(s.delivery.source) {
-		s.delivery = delivery{p, sequence, s.repair != nil && slices.Contains(s.repair.requested, p)}
+		s.delivery = delivery{p, sequence, isHedged || s.repair != nil && slices.Contains(s.repair.requested, p)}
 	}
 	r.recordClaim(p, stream, sequence)
 }
@@ -280,6 +312,7 @@ func (r *Round) requestRepair(pending *repair) bool {
 func (r *Round) sendRepairRequest(pending *repair, p *peer) {
 	pending.requested = append(pending.requested, p)
 	creator, held := genesis.Creator(pending.stream), r.getHeldHeight(pending.stream)
+	r.streams[pending.stream].repairedHeight = p.claimed[pending.stream]
 	if pending.stream < r.creatorCount && p.claimed[pending.stream] > held+repairWindow && r.core.GetGraph().IsLeading(creator) {
 		r.queueFetch(p, dag.BuildRangeRequest(creator, held+1, repairWindow))
 	} else {

@@ -105,7 +105,7 @@ func (r *Round) writeHandshake(out *outbox) {
 func (r *Round) encodeSubscriptions(p *peer) []byte {
 	creators := lattice.NewCreatorSet(r.creatorCount)
 	for creator, route := range r.routes {
-		if route.upstream == p {
+		if route.upstream == p || route.backup == p {
 			creators.Add(genesis.Creator(creator))
 		}
 	}

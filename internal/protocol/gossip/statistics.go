@@ -8,7 +8,7 @@ import (
 
 // Statistics counts a round's inbound traffic, and times its vote.
 type Statistics struct {
-	BytesReceived, MessagesReceived, ItemsReceived, DuplicateItems, RepairRequests, FetchRequests int
+	BytesReceived, MessagesReceived, ItemsReceived, DuplicateItems, HedgedRequests, RepairRequests, FetchRequests int
 	// ConfirmDelay, DecisionDelay and CertificateDelay are the times from the own cut to the first own confirm witness, to the
 	// local decision and to the certificate, or 0.
 	ConfirmDelay, DecisionDelay, CertificateDelay time.Duration

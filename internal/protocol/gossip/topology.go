@@ -44,7 +44,7 @@ func NewTopology(config *genesis.Config) *Topology {
 		}
 	} else {
 		degree := baseDegree
-		if count > baseDegree*baseDegree+1 {
+		if t.isLarge() {
 			degree = maxBaseDegree
 		}
 		for cycle := range degree / 2 {
@@ -81,6 +81,9 @@ func (t *Topology) GetNeighbors(creator genesis.Creator) []genesis.Creator {
 }
 
 func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
+
+// isLarge reports whether two hops of baseDegree cannot reach all nodes.
+func (t *Topology) isLarge() bool { return len(t.adjacency) > baseDegree*baseDegree+1 }
 
 // copyGraph returns a Topology that shares t's graph and knows no delays.
 func (t *Topology) copyGraph() *Topology {

@@ -27,6 +27,9 @@ func (s Schedule) AnnounceInterval() time.Duration {
 // RepairTimeout is the time for which an announced item may be missing before it is requested: 448 ms.
 func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + s.MinRetryDelay }
 
+// HedgeDelay is the time for which an announced item may be missing before its first request. It covers the ticks of a path: 40 ms.
+func (s Schedule) HedgeDelay() time.Duration { return s.GossipTick() + RoundTripUnit }
+
 // VoteTick replaces GossipTick from the own cut to the certificate, which is about ten hops in sequence: 5 ms.
 func (s Schedule) VoteTick() time.Duration { return max(s.GossipTick()/4, 2*time.Millisecond) }
 
