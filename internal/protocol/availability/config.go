@@ -74,6 +74,7 @@ func NewLayout(config *genesis.Config) *Layout {
 	if config.Settings.Has(genesis.RuleCapacities) && layout.GetStripeCount() > 1 && slices.Min(capacities) < slices.Max(capacities) {
 		layout.orderByCapacity(config.Settings.LinkMbit)
 	}
+	layout.balancedLoad = min(layout.faultyLoad, layout.ComputeLoadWithoutFastest())
 	return layout
 }
 
@@ -111,6 +112,7 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 	}
 	layout.isDrawn, layout.capacities = true, listCapacities(config, cmp.Or(reference.Config, config))
 	layout.faultyLoad = max(layout.EstimateLoad(layout.selectFastest()), layout.GetPrimaryLoad())
+	layout.balancedLoad = layout.faultyLoad
 	for creator, participant := range config.FullNodes {
 		// An exempt creator holds no stripe, and needs one for its approvals.
 		stripes := cmp.Or(layout.primaryStripes[creator], StripeSet(0).With(config.GetAuditStripe(participant)%key.stripeCount))

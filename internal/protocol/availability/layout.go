@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -49,8 +50,8 @@ type Layout struct {
 	auditStripes, primaryStripes []StripeSet // by creator
 	isDrawn                      bool
 	// capacities are in Mbit/s, by creator. They are 1 in the result of New.
-	capacities []float64
-	faultyLoad float64
+	capacities               []float64
+	faultyLoad, balancedLoad float64
 }
 
 // New returns the fixed ring for parameters. It panics if a count is out of range.
@@ -187,16 +188,27 @@ func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
 func (l *Layout) GetPrimaryLoad() float64 { return l.ComputeLoad(l.primaryStripes) }
 
 // GetFaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if the f fastest creators fail.
+// On a fixed ring their substitutes are within GetFaultyDepth.
 func (l *Layout) GetFaultyLoad() float64 { return l.faultyLoad }
 
+// GetBalancedLoad is GetFaultyLoad for substitutes of any rank.
+func (l *Layout) GetBalancedLoad() float64 { return l.balancedLoad }
+
 // GetFaultyDepth returns the depth that a stripe needs if f creators fail. On a fixed ring those may be adjacent.
-// On a drawn ring the result allows for 9/8 of their expected share of a stripe's holders.
+// On a drawn ring the result allows for two standard deviations above their expected number among a stripe's holders.
 func (l *Layout) GetFaultyDepth() int {
-	depth, faultBound := l.minDepth, (l.GetNodeCount()-1)/3
-	for depth-faultBound < l.thresholds[depth] && !(l.isDrawn && 8*len(l.listCandidates(depth))*(depth-l.thresholds[depth]) >= 9*faultBound*depth) {
-		depth++
+	faultBound := (l.GetNodeCount() - 1) / 3
+	for depth := l.minDepth; ; depth++ {
+		failedCount := float64(faultBound)
+		if l.isDrawn {
+			count := float64(len(l.listCandidates(depth)))
+			mean := float64(depth*faultBound) / count
+			failedCount = min(failedCount, mean+2*math.Sqrt(mean*(1-failedCount/count)*(1-float64(depth)/count)))
+		}
+		if float64(depth-l.thresholds[depth]) >= failedCount {
+			return depth
+		}
 	}
-	return depth
 }
 
 // countFaultyStripes returns the stripes of each holder of a fixed ring if f creators fail and the orders follow the ring.

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
-	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
-	reliableLinkShare = 0.75
-	// unmeasuredLinkShare is the share of the declared capacities on which it counts until the node has timed an upload.
+	reliableLinkShare = timing.ReliableLinkShare
+	// unmeasuredLinkShare is the share of the declared capacities on which the publish advice counts until the node has timed an upload.
 	unmeasuredLinkShare = 1.0 / 6
 	// Until then it also assumes the slowest supported uplink: slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
 	slowestUplinkMbit, slowestUplinkShare = 1, 1.0 / 30
@@ -98,9 +99,14 @@ func (r *roundState) getUploadTime(mbit float64) time.Duration {
 	return getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, mbit)
 }
 
+// computeTransferLead returns the lead with which the declared capacities suffice if f holders fail at the deadline.
 func (a *advisor) computeTransferLead() time.Duration {
-	transferTime := a.estimateTransferTime(a.Layout.GetFaultyLoad() / reliableLinkShare)
-	return transferTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.Grace()
+	if a.needsSparePieces() {
+		return a.estimateTransferTime((a.Layout.GetFaultyLoad() - a.getDeferrableLoad()) / reliableLinkShare)
+	}
+	// The substitutes are found while the links still carry the primary pieces.
+	transferTime := a.estimateTransferTime(a.Layout.GetBalancedLoad() / reliableLinkShare)
+	return transferTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.RecoveryWindow()
 }
 
 // receiveTransferTime adopts the median of the transfer times that the node and its base neighbours have measured.

@@ -196,9 +196,9 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 	if lead := f.GetPublishLead(); lead < 11*time.Second || lead > 13*time.Second {
 		t.Errorf("the lead after an upload of 7.7 s is %v, expected 11 to 13 s", lead)
 	}
-	// The 11 stripes of depth 2f+1 take 51.6 s.
-	if lead := newMeasuredFixture(t, true, 20).GetPublishLead(); lead < 27*time.Second || lead > 29*time.Second {
-		t.Errorf("the lead on slow links is %v, expected 27 to 29 s", lead)
+	// A substitute's 9 stripes take 56 s at the reliable rate, and the aggregate leaves them 38 s after the deadline.
+	if lead := newMeasuredFixture(t, true, 20).GetPublishLead(); lead < 22*time.Second || lead > 24*time.Second {
+		t.Errorf("the lead on slow links is %v, expected 22 to 24 s", lead)
 	}
 }
 

@@ -1,30 +1,29 @@
 package dispersal
 
-import (
-	"math"
+import "github.com/jinhollow/jinhollow/internal/update"
 
-	"github.com/jinhollow/jinhollow/internal/update"
-)
-
-// getDeferrableLoad returns the stripes per Mbit/s that a holder can leave until after the deadline.
+// getDeferrableLoad returns the stripes per Mbit/s that a substitute can leave until after the deadline. Holders that restart without
+// their pieces meanwhile take one more copy of each stripe from the other two thirds of the nodes, or up to half of the uplinks.
 func (r *roundState) getDeferrableLoad() float64 {
-	return reliableLinkShare * float64(r.timing.MaxSubstitutionTime()) / float64(r.estimateTransferTime(1))
+	load := reliableLinkShare * float64(r.timing.MaxSubstitutionTime()) / float64(r.estimateTransferTime(1))
+	return load - min(r.Layout.GetPrimaryLoad()*3/2/float64(r.Layout.GetReplicationFactor()), load/2)
 }
 
-// planSpareChunks selects the fewest stripes with which the node, as a substitute for f holders that fail at the deadline, can fetch
-// the others in time. Those of lowest rank are the most likely to be needed (journal/exempt-substitutes.md).
+// needsSparePieces reports whether the substitutes for f holders that fail at the deadline would be late without any.
+func (r *roundState) needsSparePieces() bool {
+	return r.Layout.GetBalancedLoad() > r.Layout.GetPrimaryLoad()+r.getDeferrableLoad()
+}
+
+// planSpareChunks selects the stripes for which the node may be a substitute, except as many as it can defer. Those of lowest rank are
+// the most likely to be needed (journal/exempt-substitutes.md).
 func (h *holders) planSpareChunks() {
-	maxLoad := h.Layout.GetPrimaryLoad() + h.getDeferrableLoad()
-	if h.Layout.GetFaultyLoad() <= maxLoad || !h.Layout.IsDrawn() && h.Layout.ComputeLoadWithoutFastest() <= maxLoad {
+	if !h.needsSparePieces() {
 		return
 	}
 	h.Layout = h.Layout.LimitSubstitutes()
 	stripes := h.Layout.SortByRank(h.Layout.GetActiveStripes(h.creator, h.Layout.GetFaultyDepth()), h.creator)
-	if h.Layout.IsDrawn() {
-		count := math.Ceil((h.Layout.GetFaultyLoad() - h.getDeferrableLoad()) * h.Layout.GetCapacity(h.creator))
-		stripes = stripes[:min(int(count), len(stripes))]
-	}
-	for _, stripe := range stripes {
+	deferredCount := int(min(h.getDeferrableLoad()*h.Layout.GetCapacity(h.creator), float64(len(stripes))))
+	for _, stripe := range stripes[:len(stripes)-deferredCount] {
 		h.spareChunks |= h.Geometry.GetPieceChunks(stripe) &^ h.primaryChunks &^ h.auditChunks
 	}
 }

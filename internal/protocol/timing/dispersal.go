@@ -68,8 +68,14 @@ func GetLongStragglerTimeout(holderTimeout time.Duration) time.Duration {
 // MaxHoldTime is the time for which an update may hold a round after the deadline without starting a backoff: 11.25 s.
 func (s Schedule) MaxHoldTime() time.Duration { return max(s.Grace()/4, 2*s.FallbackTimeout) }
 
+// RecoveryWindow is the time from the deadline by which substitutes must have endorsed, so that the vote and the aggregate's
+// distribution end within FinalityBound: 45 s.
+func (s Schedule) RecoveryWindow() time.Duration {
+	return min(s.Grace(), max(FinalityBound-VotingBound-s.AggregateTime, 0))
+}
+
 // MaxSubstitutionTime is the longest download that substitutes may leave until after the closing: 36 s.
-func (s Schedule) MaxSubstitutionTime() time.Duration { return s.Grace() * 4 / 5 }
+func (s Schedule) MaxSubstitutionTime() time.Duration { return s.RecoveryWindow() * 4 / 5 }
 
 // PublishMargin is the time that a node needs to encode, seal and store an update: 2 s.
 func (s Schedule) PublishMargin() time.Duration { return min(s.Period/8, 2*time.Second) }

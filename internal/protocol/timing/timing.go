@@ -34,6 +34,7 @@ type Schedule struct {
 	ProcessingDelay time.Duration
 	// StragglerSetting is genesis.Settings.StragglerTimeout.
 	StragglerSetting genesis.Duration
+	LinkTimes
 }
 
 // New returns the Schedule of config under Defaults and without overload, for code outside a replica.
@@ -52,7 +53,10 @@ func GetPeriod(config *genesis.Config, state certificate.PeriodState) time.Durat
 
 // GetSchedule returns the Schedule of the rounds in which config and state are in force. p may be nil.
 func (p *Parameters) GetSchedule(config *genesis.Config, state certificate.PeriodState) Schedule {
-	return Schedule{Parameters: p.Resolve(), Period: GetPeriod(config, state), FullNodeCount: len(config.FullNodes), StragglerSetting: config.Settings.StragglerTimeout}
+	return Schedule{
+		Parameters: p.Resolve(), Period: GetPeriod(config, state), FullNodeCount: len(config.FullNodes), StragglerSetting: config.Settings.StragglerTimeout,
+		LinkTimes: getLinkTimes(config),
+	}
 }
 
 // addPerNode returns base plus increment for each full node.
@@ -65,9 +69,10 @@ func (s Schedule) Dissemination() time.Duration {
 	return s.addPerNode(s.BaseDissemination, time.Millisecond)
 }
 
-// Grace is the longest time from a round's deadline to its cut: 45 s.
+// Grace is the longest time from a round's deadline to its cut: 45 s. A short period's is up to twice as long if the substitutes
+// for f holders need that, because otherwise every round would pay for their downloads in advance (journal/exempt-substitutes.md).
 func (s Schedule) Grace() time.Duration {
-	return min(max(s.Period*3/8, minGraceDisseminations*s.Dissemination()), MaxGrace)
+	return min(max(s.Period*3/8, min(s.HolderTime*5/4, s.Period*3/4), minGraceDisseminations*s.Dissemination()), MaxGrace)
 }
 
 // Scale returns the same share of Grace that nominal is of MaxGrace.

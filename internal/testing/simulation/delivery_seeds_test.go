@@ -65,6 +65,19 @@ func TestModelIsTimelyInDeliverySeed45(t *testing.T) {
 	}
 }
 
+// See journal/bugs/bug-late-holder-failure-exceeds-grace.md.
+func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{48000022, 48000077} {
+		if _, err := drawDeliveryScenario(seed).check(t.Context(), nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // expectDeliveryFailure runs a seed of journal/bugs/bug-late-holder-failure-exceeds-grace.md.
 func expectDeliveryFailure(t *testing.T, seed uint64, failurePattern string) {
 	if testing.Short() {
@@ -76,10 +89,6 @@ func expectDeliveryFailure(t *testing.T, seed uint64, failurePattern string) {
 			t.Error(err)
 		}
 	})
-}
-
-func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
-	expectDeliveryFailure(t, 48000022, `round 1 loses the timely updates`)
 }
 
 // The full nodes' uplinks carry one aggregate per light node in 38 s.

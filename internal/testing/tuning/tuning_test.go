@@ -20,8 +20,10 @@ func TestDefaultsKeepTheInequalities(t *testing.T) {
 		for step := range stepCount + 1 {
 			factor := math.Pow(float64(maxPeriod/minPeriod), float64(step)/stepCount)
 			s := timing.Schedule{Parameters: &timing.Defaults, Period: time.Duration(factor * float64(minPeriod)), FullNodeCount: fullNodeCount}
-			if err := CheckSchedule(s); err != nil {
-				t.Fatalf("period %v, %d full nodes: %v", s.Period, fullNodeCount, err)
+			for _, s.HolderTime = range []time.Duration{0, time.Hour} {
+				if err := CheckSchedule(s); err != nil {
+					t.Fatalf("period %v, %d full nodes, HolderTime %v: %v", s.Period, fullNodeCount, s.HolderTime, err)
+				}
 			}
 		}
 	}
