@@ -16,12 +16,13 @@ import (
 // ReliableLinkShare is the share of a declared capacity on which timeouts and the publish advice count.
 const ReliableLinkShare = 0.75
 
-// LinkTimes are the durations of a round's transfers at ReliableLinkShare, if the f fastest full nodes fail.
+// LinkTimes are the durations of a round's transfers at the declared capacities.
 type LinkTimes struct {
-	// HolderTime is the time in which the busiest holder receives its pieces of all updates, after the warm-up of the ring.
-	HolderTime time.Duration
-	// AggregateTime is the time in which the full nodes send every other node the aggregate.
-	AggregateTime time.Duration
+	// HolderTime is the time in which the busiest holder receives its pieces of all updates after the warm-up of the ring, and
+	// AggregateTime that in which the full nodes send every node the aggregate. Both are at ReliableLinkShare, without the f fastest.
+	HolderTime, AggregateTime time.Duration
+	// LightTime is the least time in which all full nodes send the light nodes the aggregate.
+	LightTime time.Duration
 }
 
 // linkTimesCache maps a weak pointer to a genesis.Config to its LinkTimes, which take milliseconds.
@@ -40,27 +41,31 @@ func getLinkTimes(config *genesis.Config) LinkTimes {
 
 func computeLinkTimes(config *genesis.Config) LinkTimes {
 	var capacities []float64
-	labCount, receiverCount, totalMbit := 0, -config.FaultBound(), 0.0
+	labCount, lightCount := 0, 0
 	for id := range genesis.Participant(len(config.Members)) {
-		if config.IsFull(id) {
+		if labCount += min(config.Weight(id), 1); config.IsFull(id) {
 			capacities = append(capacities, config.CapacityMbit(id))
-		}
-		if config.IsActive(id) {
-			labCount, receiverCount = labCount+min(config.Weight(id), 1), receiverCount+1
+		} else if config.IsActive(id) {
+			lightCount++
 		}
 	}
 	slices.Sort(capacities)
-	for _, capacity := range capacities[:len(capacities)-config.FaultBound()] {
-		totalMbit += capacity
-	}
-	getDuration := func(bitsPerMbit float64) time.Duration {
-		return time.Duration(min(bitsPerMbit/ReliableLinkShare*float64(time.Microsecond), float64(time.Hour)))
+	slowerCount, slowerMbit, totalMbit := len(capacities)-config.FaultBound(), 0.0, 0.0
+	for index, capacity := range capacities {
+		if totalMbit += capacity; index < slowerCount {
+			slowerMbit = totalMbit
+		}
 	}
 	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: math.MaxInt64})
-	stripeBits := 8 * float64(availability.GetCodecLayout(config, 1).GetUpdateSize()) / float64(layout.GetStripeCount())
+	stripeBits := 8 * availability.GetCodecLayout(config, 1).GetUpdateSize() / layout.GetStripeCount()
 	aggregateBits := config.Settings.GetResultBits() * config.Model.ParameterCount() / config.Settings.GetFragmentCount()
 	return LinkTimes{
-		HolderTime:    getDuration(float64(labCount) * stripeBits * layout.GetFaultyLoad()),
-		AggregateTime: getDuration(float64(receiverCount) * float64(aggregateBits) / totalMbit),
+		HolderTime:    getTransferTime(labCount*stripeBits, ReliableLinkShare/layout.GetFaultyLoad()),
+		AggregateTime: getTransferTime((lightCount+slowerCount)*aggregateBits, ReliableLinkShare*slowerMbit),
+		LightTime:     getTransferTime(lightCount*aggregateBits, totalMbit),
 	}
+}
+
+func getTransferTime(bitCount int, mbit float64) time.Duration {
+	return time.Duration(min(float64(bitCount)/mbit*float64(time.Microsecond), float64(24*time.Hour)))
 }

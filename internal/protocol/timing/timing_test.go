@@ -43,3 +43,15 @@ func TestGraceAndRecoveryWindowFollowTheLinks(t *testing.T) {
 		}
 	}
 }
+
+// Four uplinks send 26 aggregates of 160 Mbit in 10.4 s, or in 104 s.
+func TestLightNodesHaveHalfAPeriodAfterTheirDownload(t *testing.T) {
+	for linkMbit, expected := range map[float64]time.Duration{100: 70 * time.Second, 10: 2 * time.Minute} {
+		schedule := timing.New(testnetwork.New(30, 4, func(file *genesis.File) {
+			file.Settings.LinkMbit, file.Settings.RoundPeriod, file.Model.Tensors[0].Shape = linkMbit, genesis.Duration(2*time.Minute), []int{40_000_000}
+		}).Config)
+		if actual := schedule.MinTrainingTime(); actual != expected {
+			t.Errorf("at %v Mbit/s MinTrainingTime is %v, expected %v", linkMbit, actual, expected)
+		}
+	}
+}

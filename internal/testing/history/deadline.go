@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // GetPeriod returns the period of a round, as far as the previous round's document shows.
@@ -34,7 +35,7 @@ func (h *History) findQuorumTime(round *roundHistory, getStep func(*nodeRound) T
 }
 
 // measureDeadlineShift returns the seconds by which the round closed after it was due: one period after the previous
-// closing, and at least half a period after its opening. It returns 0 if the history lacks one of these times.
+// closing, and at least MinTrainingTime after its opening. It returns 0 if the history lacks one of these times.
 func (h *History) measureDeadlineShift(round *roundHistory) float64 {
 	getDeadline := func(steps *nodeRound) Time { return cmp.Or(steps.deadline, steps.cut) }
 	opening, closing := h.findQuorumTime(round, func(steps *nodeRound) Time { return steps.open }), h.findQuorumTime(round, getDeadline)
@@ -45,5 +46,7 @@ func (h *History) measureDeadlineShift(round *roundHistory) float64 {
 	if opening == 0 || closing == 0 || previous == 0 {
 		return 0
 	}
-	return closing.secondsSince(max(previous.add(period), opening.add(period/2)))
+	schedule := timing.New(h.GetConfig(round.number))
+	schedule.Period = period
+	return closing.secondsSince(max(previous.add(period), opening.add(schedule.MinTrainingTime())))
 }
