@@ -74,6 +74,7 @@ func startReaping(trainerID int) (stop func()) {
 	signal.Notify(exits, syscall.SIGCHLD)
 	go func() {
 		defer close(done)
+		reapOrphans(trainerID, nil) // A child may have exited before the subscription.
 		for range exits {
 			reapOrphans(trainerID, nil)
 		}

@@ -257,6 +257,16 @@ def test_failed_trainer_leaves_inherited_processes(binary: Path, tmp_path: Path,
     assert (exit_code, running_pids) == (1, pids)
 
 
+def test_child_that_exits_before_trainer_starts_is_reaped(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
+    found_network(binary, tmp_path, addresses)
+    program = (
+        "import os, sys; pid = os.fork() or os._exit(0); os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT);"
+        "os.execv(sys.argv[1], [*sys.argv[1:], f'while kill -0 {pid}; do sleep 0.1; done'])"
+    )
+    command = [sys.executable, "-c", program, binary, "node", "--config=node/node.toml", "--", "sh", "-c"]
+    assert subprocess.call(command, cwd=tmp_path, timeout=TIMEOUT_SECONDS) == 0
+
+
 def test_trainer_has_the_default_action_of_sigpipe(binary: Path, tmp_path: Path, addresses: list[str]) -> None:
     found_network(binary, tmp_path, addresses)
     command = [binary, "node", "--config=node/node.toml", "--", "grep", "SigIgn", "/proc/self/status"]
