@@ -70,6 +70,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [hash-and-cipher-work](hash-and-cipher-work.md) | Hashing and decrypting payloads |
 | [homomorphic-commitment](homomorphic-commitment.md) | Can a homomorphic commitment replace replicated aggregation? |
 | [data-plane-review](data-plane-review.md) | Review of the data plane of protocol version 3 |
+| [reserve-stripes](reserve-stripes.md) | Why real nodes fetched 1.7 times the plan, and whole stripes for late holders |
 | [wasted-bytes](wasted-bytes.md) | Bytes beyond the plan |
 
 ## Training and poison

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -103,6 +104,24 @@ func TestFlushOrTheEndOfTheGracePeriodSendsAnIncompleteBatchOfVerdicts(t *testin
 		}
 		if c.runUntil(c.Now() + 2*testStep); !node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Errorf("node %d has not sent its batch", node.self)
+		}
+	}
+}
+
+func TestOverloadDelaysABatchOfVerdictsButNoFlush(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	c.judge = func(*testNode, certificate.Header) {}
+	c.publish(4)
+	c.runUntil(time.Second)
+	node := c.nodes[0]
+	node.Load.FallbackLag = 25 * time.Millisecond
+	for lab, isFlushed := range []bool{true, true, false} {
+		node.Endorse(c.Now(), c.newHeader(lab, ""), node.layout.GetStripes())
+		if isFlushed {
+			node.FlushVerdicts(c.Now())
+		}
+		if c.runUntil(c.Now() + node.timing.VerdictBatch() + 2*testStep); node.getOwnTip().GetEndorsed(0).Has(lattice.Slot(lab)) != isFlushed {
+			t.Errorf("the endorsement of lab %d is sent: %t, expected %t", lab, !isFlushed, isFlushed)
 		}
 	}
 }

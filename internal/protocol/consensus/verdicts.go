@@ -32,6 +32,8 @@ type ownVerdicts struct {
 	primaryStripes, batchStripes availability.StripeSet
 	// batchStart is when the open batch got its first verdict that can resolve an update.
 	batchStart, lastBatch machine.Deadline
+	// isFlushed says that FlushVerdicts has ended the open batch.
+	isFlushed bool
 }
 
 func newOwnVerdicts(state *roundState, schedule *schedule, tally *verdictTally) *ownVerdicts {
@@ -85,10 +87,10 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 	}
 }
 
-// FlushVerdicts ends the open batch of verdicts.
+// FlushVerdicts ends the open batch of verdicts, also on an overloaded node. The round may be waiting for no other.
 func (r *Round) FlushVerdicts(now time.Duration) {
 	r.beginInput(now)
-	r.verdicts.batchStart = machine.At(r.now - r.timing.Grace())
+	r.verdicts.isFlushed = true
 }
 
 // beginVerdict reports whether the node can still give a verdict on header.
@@ -118,17 +120,20 @@ func (own *ownVerdicts) getSendable(headers ...certificate.Header) lattice.Bits 
 func (r *Round) areVerdictsDue() bool {
 	own := r.verdicts
 	if own.unsent.IsEmpty() || r.verdicts.getSendable().IsSubset(r.GetResolved()) {
-		own.batchStart.Clear()
+		own.batchStart, own.isFlushed = machine.Deadline{}, false
 		return false
 	}
 	own.batchStart.Arm(r.now)
 	overloadDelay := r.timing.OverloadBatchDelay(r.Load.GetLag(r.now))
+	if own.isFlushed {
+		overloadDelay = 0
+	}
 	if own.lastBatch.IsSet() && !r.checkOrArmTimerAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}
 	end, isClosed := r.GetGraceEnd()
 	isLast := isClosed && r.checkOrArmTimer(end-r.timing.Feedback())
-	if !isLast && !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.verdicts.isBatchComplete() {
+	if !isLast && !own.isFlushed && !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.verdicts.isBatchComplete() {
 		return false
 	}
 	// The remaining events are spread until the end of the grace period, so that the last endorsements still have one.
@@ -165,7 +170,7 @@ func (own *ownVerdicts) fillVerdicts(draft *dag.Draft) {
 	own.unsent.RemoveAll(sendable)
 	own.batchStart.Clear()
 	own.lastBatch = machine.At(own.now)
-	own.batchStripes = 0
+	own.batchStripes, own.isFlushed = 0, false
 	for stripe, endorsed := range own.endorsed {
 		participants := endorsed.Intersect(sendable)
 		if participants.RemoveAll(draft.SelfParent.GetEndorsed(stripe)); participants.IsEmpty() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -12,11 +13,14 @@ import (
 type auditBatches struct {
 	*roundState
 	holders    *holders
+	reserves   *reserves
 	downloads  *downloads
 	deliveries *deliveryMonitor
 
 	// hasUnflushedAudits says that a piece was audited since the last Jobs.FlushVerdicts.
 	hasUnflushedAudits bool
+	// flushedChunks are those of the stripes that have been complete at a Jobs.FlushVerdicts.
+	flushedChunks update.ChunkSet
 	// latency is the longest time for which an update has had a submitted piece that was unaudited.
 	latency time.Duration
 }
@@ -27,7 +31,7 @@ func (a *auditBatches) advanceAudit(now time.Duration) {
 	if _, isClosed := a.Consensus.GetGraceEnd(); !isClosed {
 		return
 	}
-	a.flushVerdictsIfComplete()
+	a.flushVerdictsIfComplete(now)
 	chunks := a.holders.activeChunks | a.holders.auditChunks
 	count, isFetching := a.countUnaudited(chunks, a.isFetchable)
 	_, isAwaiting := a.countUnaudited(chunks, a.deliveries.isAwaited)
@@ -45,29 +49,40 @@ func (a *auditBatches) countUnaudited(chunks update.ChunkSet, matches func(genes
 }
 
 // delaysVerdicts reports whether the verdicts on other updates wait for participant's. If not, it gets its own later.
-func (a *auditBatches) delaysVerdicts(participant genesis.Participant) bool {
-	e := &a.entries[participant]
-	// A late endorsement of its other pieces would count as progress, and restart its timeout.
-	wasSubmittedEarly := e.audited != 0 && a.holders.primaryChunks&^e.stored != 0
-	return a.deliveries.isAwaited(participant) && e.starvedFor < a.timing.ProgressTimeout() && !wasSubmittedEarly
+func (a *auditBatches) delaysVerdicts(now time.Duration, participant genesis.Participant) bool {
+	e, timeout := &a.entries[participant], a.timing.ProgressTimeout()
+	// An update does not starve behind a backlog, during which the first stripes become complete.
+	isWithheld := e.stored == 0 && now >= e.headerAt+timeout && a.deliveries.isUnseen(participant)
+	return a.deliveries.isAwaited(participant) && e.starvedFor < timeout && !isWithheld
 }
 
 // isFetchable reports whether the node has participant's key, and all chunks or an offer of one more.
 // See journal/bugs/bug-uneven-updates-miss-short-grace.md.
 func (a *auditBatches) isFetchable(participant genesis.Participant) bool {
-	missing := a.downloads.missing[participant]
+	missing := a.downloads.required[participant]
 	return a.entries[participant].state == stateRevealed && (missing == 0 || a.removeOffered(participant, missing) != missing)
 }
 
-// flushVerdictsIfComplete ends the batch of verdicts whenever the pieces for which the node is needed are audited for every awaited update.
-// See journal/fetch-rule.md.
-func (a *auditBatches) flushVerdictsIfComplete() {
+// flushVerdictsIfComplete ends the batch of verdicts when a further stripe is audited for every awaited update. Once all active ones are,
+// each further piece ends it too, unless the node is overloaded. See journal/fetch-rule.md.
+func (a *auditBatches) flushVerdictsIfComplete(now time.Duration) {
 	if !a.hasUnflushedAudits {
 		return
 	}
-	if count, isDelayed := a.countUnaudited(a.holders.activeChunks&^a.holders.deferredChunks, a.delaysVerdicts); !isDelayed && a.isMinority(count) {
-		a.holders.hasActivePieces, a.hasUnflushedAudits, a.ready.FlushVerdicts = true, false, true
+	isComplete := func(chunks update.ChunkSet) bool {
+		count, isDelayed := a.countUnaudited(chunks, func(participant genesis.Participant) bool { return a.delaysVerdicts(now, participant) })
+		return !isDelayed && a.isMinority(count)
 	}
+	for stripe := range a.getWholeStripes((a.holders.activeChunks | a.reserves.chunks) &^ a.flushedChunks).All() {
+		if chunks := a.Geometry.GetPieceChunks(stripe); isComplete(chunks) {
+			a.flushedChunks, a.ready.FlushVerdicts = a.flushedChunks|chunks, true
+		}
+	}
+	if isComplete(a.holders.activeChunks &^ a.holders.deferredChunks) {
+		a.holders.hasActivePieces = true
+		a.ready.FlushVerdicts = a.ready.FlushVerdicts || !timing.IsOverloaded(a.Consensus.GetLag())
+	}
+	a.hasUnflushedAudits = !a.ready.FlushVerdicts
 }
 
 func (a *auditBatches) reportAuditLoad(now time.Duration) {

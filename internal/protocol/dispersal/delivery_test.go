@@ -239,6 +239,20 @@ func TestTimeBehindABacklogCountsOnlyAgainstAnUpdateThatNoHolderHas(t *testing.T
 	}
 }
 
+func TestBacklogOfResolvedUpdatesDelaysNoRefusal(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(21)
+	f.closeRound(labs...)
+	f.announce(peer, allChunks, labs[:20]...)
+	f.runBacklog(5*time.Second, peer, 1)
+	f.requireUnavailable()
+	for _, lab := range labs[:20] {
+		f.dag.resolved.Add(lattice.Slot(lab))
+	}
+	f.runBacklog(500*millisecond, peer, 1)
+	f.requireUnavailable(labs[20])
+}
+
 func TestOnlyALateKeyRestartsTheTimeoutOfAnUpdateThatNoHolderHas(t *testing.T) {
 	for keyDelay, remaining := range map[time.Duration]time.Duration{250 * millisecond: 2600 * millisecond, time.Second: 3 * time.Second} {
 		f, _ := newHolder(t)
@@ -258,6 +272,7 @@ func TestTimeBehindABacklogDoesNotCountAgainstAnUpdate(t *testing.T) {
 	for _, lab := range labs[:20] {
 		f.dag.resolved.Add(lattice.Slot(lab))
 	}
+	f.receiveProgress(peer, labs[20])
 	f.runBacklog(10*time.Second, peer, 1)
 	f.requireUnavailable()
 	f.advance(4*time.Second, peer)

@@ -150,7 +150,7 @@ func TestLostHolderLagsUntilItReportsProgress(t *testing.T) {
 	if f.advance(3 * time.Second); !f.holders.activeChunks.Contains(9) {
 		t.Fatalf("the node holds %#x, expected also the stripe of the lost holder", f.holders.activeChunks)
 	}
-	f.AddProgressNote(f.now, f.Config.FullNodes[lost], []byte{0, 1, 0, 0})
+	f.AddProgressNote(f.now, f.Config.FullNodes[lost], []byte{0, 1, 0})
 	if f.advance(time.Second); f.holders.activeChunks != primaryChunks {
 		t.Errorf("the node holds %#x after the holder's note, expected %#x", f.holders.activeChunks, primaryChunks)
 	}

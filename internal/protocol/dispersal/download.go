@@ -21,9 +21,8 @@ const (
 	backlogDivisor = 3
 )
 
-// priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for the active
-// stripes, which are fetched update by update, and then one for each other stripe, in the order of the node's rank.
-// The first copies of a group precede the previous group.
+// priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for each
+// stripe, in the order of downloads.fetchOrder. The first copies of a group precede the previous group.
 type priority int
 
 const (
@@ -39,11 +38,19 @@ const (
 // downloads is a full node's request scheduler. Its slices but queue are indexed by participant.
 type downloads struct {
 	*roundState
-	holders *holders
+	holders  *holders
+	reserves *reserves
 
 	holderRequests, labRequests *requestPool
-	// missing chunks are needed and not stored. The last request for a failed one was overdue or rejected.
-	missing, failed []update.ChunkSet
+	// missing chunks are to be fetched. The node's verdicts depend only on the required ones among them. The last request for a
+	// failed one was overdue or rejected.
+	missing, required, failed []update.ChunkSet
+	// fetchOrder holds the chunks of each priority within a group. The first primaryCount have the primary and audit stripes
+	// that the node keeps.
+	fetchOrder   []update.ChunkSet
+	primaryCount int
+	// isOrderedByUpdate says that all active stripes have one priority.
+	isOrderedByUpdate bool
 	// queue holds the participants with missing chunks, in the round's order.
 	queue []genesis.Participant
 	// backlog is the priority that used up the link in the last step, or priorityNone. Later ones were not requested.
@@ -66,13 +73,14 @@ type downloads struct {
 func (d *downloads) initializeDownloads() {
 	count := len(d.entries)
 	*d = downloads{
-		roundState: d.roundState, holders: d.holders,
+		roundState: d.roundState, holders: d.holders, reserves: d.reserves,
 		holderRequests: d.newRequestPool(d.timing.RequestQueueTime, min(d.labCount, busySourceCount)),
 		labRequests:    d.newRequestPool(d.timing.RequestQueueTime/2, d.labCount),
 		backlog:        priorityNone,
-		missing:        make([]update.ChunkSet, count), failed: make([]update.ChunkSet, count),
+		missing:        make([]update.ChunkSet, count), required: make([]update.ChunkSet, count), failed: make([]update.ChunkSet, count),
 	}
 	d.interest = d.holders.auditChunks | d.holders.primaryChunks
+	d.orderStripes(d.openedAt)
 }
 
 // visitOffers calls visit for the best chunks that can be requested from s, of each update in order, until it returns false.
@@ -97,9 +105,9 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 		}
 		return
 	}
-	// A lab supplies only what no holder can, because its uplink may be slow. A chunk that a holder has failed to deliver counts as
+	// A lab supplies only the required chunks that no holder can, because its uplink may be slow. A chunk that a holder has failed to deliver counts as
 	// a first copy, because otherwise each faulty holder could delay it by one timeout.
-	offered := d.missing[p.id] &^ d.entries[p.id].pending & *d.getAvailable(p, p.id)
+	offered := d.required[p.id] &^ d.entries[p.id].pending & *d.getAvailable(p, p.id)
 	candidates := d.removeOfferedBy(sourceUntried, p.id, d.removeOffered(p.id, offered))
 	// A light node offers its chunks without an interest, and so a round trip before the holders that supply its update.
 	if allChunks := d.Geometry.GetAllChunks(); !p.isFull && candidates&d.newInterest != 0 && d.removeOffered(p.id, allChunks) != allChunks {
@@ -140,7 +148,7 @@ func (d *downloads) listSources(now time.Duration) (sources []*source, totalSpee
 		}
 	}
 	for _, p := range d.peers {
-		if d.missing[p.id] != 0 {
+		if d.required[p.id] != 0 {
 			addSource(&p.asLab)
 		}
 		if p.isFull {
@@ -178,11 +186,21 @@ func (d *downloads) requestChunks(now time.Duration) {
 			}
 			next = min(next, s.best)
 		}
-		if backlogDivisor*busySpeed > totalSpeed {
+		if backlogDivisor*busySpeed > totalSpeed && d.mergePrimaryPriorities(next) != d.mergePrimaryPriorities(d.backlog) {
+			d.backlog = d.mergePrimaryPriorities(d.backlog)
 			return
 		}
 		d.backlog = next
 	}
+}
+
+// mergePrimaryPriorities maps the priorities of a group's primary stripes to the first of them. A backlog of one holds back no other,
+// because on long paths only the windows of all holders together fill the link.
+func (d *downloads) mergePrimaryPriorities(value priority) priority {
+	if level := (value - priorityFirstGroup) % prioritiesPerGroup; value != priorityNone && level > 0 && int(level) < d.primaryCount {
+		return value - level
+	}
+	return value
 }
 
 // fillWindow requests chunks up to the priority limit, and reports whether s offers more than its window takes.

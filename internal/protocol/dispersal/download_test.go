@@ -270,7 +270,7 @@ func TestStripesOfALaggingHolderAreActiveUntilItCatchesUp(t *testing.T) {
 				// A censor's notes claim full progress.
 				f.dag.pieceCounts[peer], progress = progress*primaryChunks.Count(), labCount
 			}
-			f.AddProgressNote(f.now, peer, append(binary.BigEndian.AppendUint16(nil, uint16(progress)), 0, 0))
+			f.AddProgressNote(f.now, peer, append(binary.BigEndian.AppendUint16(nil, uint16(progress)), 0))
 		}
 		labs := f.listLightLabs(30)
 		if f.addHeaders(labs...); isClosed {
@@ -315,7 +315,7 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	f, silent := newHolder(t)
 	labs := f.listLightLabs(30)
 	// The node itself would otherwise count as too slow for a further stripe.
-	f.dag.pieceCounts[silent], f.holders.speedMeter.planIndex = 0, planCount
+	f.dag.pieceCounts[silent], f.holders.speedMeter.isDone = 0, true
 	f.addHeaders(labs...)
 	f.storeChunks(0xe000, labs...)
 	if f.advance(2 * time.Second); f.holders.activeChunks != primaryChunks|1<<9 {
@@ -323,18 +323,36 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	}
 }
 
-func TestLastActivePieceEndsTheBatchOfVerdicts(t *testing.T) {
+func TestEachCompleteStripeEndsTheBatchOfVerdicts(t *testing.T) {
 	f, peer := newHolder(t)
+	labs := f.listLightLabs(2)
 	f.holders.activeChunks |= 1 << 9
 	f.dag.endorsedStripes = f.Layout.GetStripes()
-	f.closeRound(lightLab)
-	f.announce(peer, allChunks&^(1<<9), lightLab)
-	if f.advance(time.Second, peer); f.verdictFlushCount != 0 {
-		t.Fatal("the batch ends although an active piece is missing")
+	f.closeRound(labs...)
+	f.announce(peer, allChunks, labs[0])
+	if f.advance(500*millisecond, peer); f.verdictFlushCount != 0 {
+		t.Fatal("the batch ends although no stripe is complete")
 	}
-	f.announce(peer, 1<<9, lightLab)
-	if f.advance(1400*millisecond, peer); f.verdictFlushCount != 1 {
-		t.Errorf("the batch has ended %d times, expected once", f.verdictFlushCount)
+	for index, chunks := range []update.ChunkSet{1 << 15, 0x7c00, 1 << 9} {
+		f.storeChunks(chunks, labs[1])
+		if f.advance(300*millisecond, peer); f.verdictFlushCount != index+1 {
+			t.Fatalf("after chunks %#x the batch has ended %d times, expected %d", chunks, f.verdictFlushCount, index+1)
+		}
+	}
+}
+
+func TestOverloadedNodeEndsNoBatchForSinglePieces(t *testing.T) {
+	for lag, expectedCount := range map[time.Duration]int{0: 2, 25 * millisecond: 1} {
+		f, _ := newHolder(t)
+		f.dag.lag = lag
+		f.closeRound(lightLab)
+		f.storeChunks(primaryChunks, lightLab)
+		f.advance(500 * millisecond)
+		f.closeRound(lightLab + 1)
+		f.storeChunks(primaryChunks, lightLab+1)
+		if f.advance(500 * millisecond); f.verdictFlushCount != expectedCount {
+			t.Errorf("with a lag of %v the batch has ended %d times, expected %d", lag, f.verdictFlushCount, expectedCount)
+		}
 	}
 }
 

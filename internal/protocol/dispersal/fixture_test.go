@@ -37,6 +37,9 @@ type fakeConsensus struct {
 	endorsedStripes availability.StripeSet
 	unendorsed      lattice.Bits
 	pieceCounts     [fullNodeCount]int
+	// stripeCounts, if set, replaces pieceCounts: each creator has endorsed that many pieces of each of its heldStripes.
+	stripeCounts []int
+	heldStripes  []availability.StripeSet
 	// refusers refuse every update, and endorse none.
 	refusers                                    []genesis.Creator
 	cutCreators, lostCreators, excludedCreators []genesis.Creator
@@ -54,7 +57,10 @@ func (c *fakeConsensus) CountRefusals(genesis.Participant) int  { return len(c.r
 func (c *fakeConsensus) HasDeclined(creator genesis.Creator, _ genesis.Participant, _ int) bool {
 	return slices.Contains(c.refusers, creator)
 }
-func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator, _ availability.StripeSet) int {
+func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator, stripes availability.StripeSet) int {
+	if c.stripeCounts != nil {
+		return c.stripeCounts[creator] * (stripes & c.heldStripes[creator]).Count()
+	}
 	return c.pieceCounts[creator]
 }
 func (c *fakeConsensus) IsExcluded(creator genesis.Creator) bool {

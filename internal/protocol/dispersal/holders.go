@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -27,9 +26,10 @@ const (
 // without the lagging creators. A creator's progress is its number of pieces divided by its number of primary stripes. It
 // lags once that is below two thirds of what both this node and the median holder had one HolderTimeout earlier, or once it
 // has not risen while the median has by a step, until it has caught up.
-// Both are scaled by the noted speeds. So nobody lags while all are slow, or while this node is slow to read their reports.
+// Both are scaled by the capacities and noted speeds. So nobody lags while all are slow, or while this node is slow to read their reports.
 //
-// The lag only selects the active stripes. readEndorsements replaces, piece by piece, a holder that fails without lagging.
+// The lag only selects the active stripes. reserves replaces a holder that is late without lagging, and readEndorsements one that
+// omits single pieces.
 type holders struct {
 	*roundState
 	holderPlan
@@ -49,11 +49,10 @@ type holders struct {
 	isAuditBlocked bool
 	// noted, speeds, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
 	noted          []int
-	speeds         [][planCount]speed
+	speeds         []speed
 	endorsedCounts []endorsedCount
 	isLagging      []bool
 	earlyCutters   lattice.Bits
-	hasNewSpeeds   bool
 	speedMeter     speedMeter
 	// samples holds the recent progress. The first one is the reference.
 	samples []progressSample
@@ -72,8 +71,8 @@ type holders struct {
 // endorsedCount is a creator's progress by its endorsements, and the median holder's when that last rose.
 type endorsedCount struct{ own, median int }
 
-// progressSample counts the pieces per primary stripe that were stored before closing, and the updates whose primary pieces are
-// audited, at this node and as the median holder has reported them.
+// progressSample counts the pieces per primary stripe that were stored before closing, and those that are audited,
+// at this node and as the median holder has reported them.
 type progressSample struct {
 	at                                     time.Duration
 	storedCount, auditedCount              int
@@ -87,7 +86,7 @@ func (h *holders) initializeHolders() {
 		primaryChunks: h.getChunks(h.Layout.GetPrimaryStripes(h.creator)), samples: make([]progressSample, 1),
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 		endorsedCounts: make([]endorsedCount, nodeCount), holderTimeout: h.timing.HolderTimeout(),
-		speeds: make([][planCount]speed, nodeCount),
+		speeds: make([]speed, nodeCount),
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
 	h.planSpareChunks()
@@ -125,6 +124,11 @@ func (h *holders) countEndorsed(creator genesis.Creator) int {
 	return h.Consensus.CountEndorsedPieces(creator, primary|h.activeByCreator[creator]) / primary.Count()
 }
 
+// getProgressRate returns the kbit/s that creator has for each of its primary stripes. It is positive.
+func (h *holders) getProgressRate(creator genesis.Creator) int {
+	return int(1000*h.measured.GetCapacity(creator))/h.Layout.GetPrimaryStripes(creator).Count() + 1
+}
+
 // findMedian returns the median of getProgress over the primary holders.
 func (h *holders) findMedian(getProgress func(creator genesis.Creator) int) int {
 	values := make([]int, 0, len(h.noted))
@@ -144,10 +148,11 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 		e := &h.entries[index]
 		primaryCount += (e.stored & h.primaryChunks).Count()
 		activeCount += (e.stored & h.activeChunks).Count()
-		if e.state == stateRevealed && h.getKeptChunks()&^e.audited == 0 && timely.Has(lattice.Slot(index)) {
-			sample.auditedCount++
+		if e.state == stateRevealed && timely.Has(lattice.Slot(index)) {
+			sample.auditedCount += (e.audited & h.primaryChunks).Count()
 		}
 	}
+	sample.auditedCount /= h.primaryChunks.Count()
 	progress := min(activeCount/h.primaryChunks.Count(), h.labCount)
 	sample.storedCount = primaryCount / h.primaryChunks.Count()
 	if h.closedAt.IsSet() {
@@ -155,7 +160,7 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 	}
 	if h.measureSpeed(now) || !h.closedAt.IsSet() && progress >= h.noted[h.creator]+h.getNoteStep() && h.isTransferLong {
 		h.noted[h.creator] = progress
-		h.ready.ProgressNote = append(binary.BigEndian.AppendUint16(nil, uint16(progress)), byte(h.speeds[h.creator][0]), byte(h.speeds[h.creator][1]))
+		h.ready.ProgressNote = append(binary.BigEndian.AppendUint16(nil, uint16(progress)), byte(h.speeds[h.creator]))
 	}
 	sample.medianEndorsedCount = h.findMedian(h.countEndorsed)
 	sample.medianStoredCount = h.findMedian(func(creator genesis.Creator) int { return max(h.noted[creator], h.countEndorsed(creator)) })
@@ -177,15 +182,13 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 	return h.samples[0]
 }
 
-// AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress) | one speed per plan.
+// AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress) | u8(speed).
 func (r *Round) AddProgressNote(now time.Duration, creator genesis.Participant, body []byte) {
 	index, isFull := r.Config.CreatorIndex(creator)
-	if !isFull || len(body) != 2+planCount {
+	if !isFull || len(body) != 3 {
 		return
 	}
-	for plan, value := range body[2:] {
-		r.holders.setSpeed(index, plan, speed(value))
-	}
+	r.holders.setSpeed(index, speed(body[2]))
 	r.holders.noted[index] = int(binary.BigEndian.Uint16(body))
 	if r.holders.noted[index] < r.holders.noted[r.creator] && !r.closedAt.IsSet() {
 		r.advisor.transferMeter.slowerNoteTimes[index] = now
@@ -198,18 +201,17 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 	}
 	reference, step := h.sampleProgress(now), h.getNoteStep()
 	unscaledCount := min(reference.auditedCount, reference.medianEndorsedCount)
-	hasChanged, medianSpeed := machine.Take(&h.hasNewSpeeds), h.findMedian(func(creator genesis.Creator) int { return int(h.getSpeed(creator, 0)) })
-	faulty := h.findFaultyHolders(now)
+	faulty, medianRate := h.findFaultyHolders(now), h.findMedian(h.getProgressRate)
 	for index, wasLagging := range h.isLagging {
 		creator := genesis.Creator(index)
 		lagThreshold := 2
 		if wasLagging {
 			lagThreshold = 3
 		}
-		// Less is expected of a creator that has noted a low speed. A later one is no excuse, because a censor's falls by itself.
+		// Less is expected of a creator with a low capacity or noted speed.
 		scale := func(own, median int) int {
-			noted := int(h.getSpeed(creator, 0))
-			return min(own, own*noted/int(h.getSpeed(h.creator, 0)), median, median*noted/medianSpeed)
+			rate := h.getProgressRate(creator)
+			return min(own, own*rate/h.getProgressRate(h.creator), median, median*rate/medianRate)
 		}
 		endorsed := h.countEndorsed(creator)
 		storedCount, auditedCount := scale(reference.storedCount, reference.medianStoredCount), scale(reference.auditedCount, reference.medianEndorsedCount)
@@ -221,9 +223,11 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 			storesTooFew, endorsesTooFew, hasStopped = storesTooFew && h.noted[creator] == 0, endorsesTooFew && endorsed == 0, false
 		}
 		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(lattice.Slot(creator)))
-		hasChanged = hasChanged || h.isLagging[creator] != wasLagging
+		h.isPlanOutdated = h.isPlanOutdated || h.isLagging[creator] != wasLagging
 	}
-	if hasChanged {
+	// A plan takes milliseconds, so a saturated node makes fewer.
+	if h.isPlanOutdated && now >= h.plannedAt+h.timing.ProcessingDelay/2 {
+		h.isPlanOutdated, h.plannedAt = false, now
 		h.planActiveStripes()
 	}
 }
@@ -286,17 +290,16 @@ func (h *holders) readEndorsements(now time.Duration) {
 			budget -= (h.entries[index].stored &^ (h.activeChunks | h.auditChunks | h.relayed[index] | h.entries[index].declined)).Count()
 		}
 	}
-	// More than f holders may be slow without lagging. A node that has all its active pieces therefore substitutes without a budget
-	// once the median holder has half of its own, and in the second half of the grace period also extends its reach.
+	// More than f holders may be slow without lagging. In the second half of the grace period, a node that has all its active pieces
+	// therefore substitutes without a budget, and extends its reach.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
 	isUrgent := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2
-	isAhead := h.hasActivePieces && 2*h.samples[0].medianEndorsedCount >= h.labCount
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {
 		e := &h.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
-		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isAhead || isUrgent) {
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isUrgent) {
 			// The reach has no bound, because any node may be the only path between holders. Little time may be left for an idle update.
 			busyAt := h.busyAt
 			if isUrgent && (now >= e.progressAt+timeout || h.isAuditBlocked) {

@@ -38,7 +38,7 @@ func (r *Round) measureBacklog(now time.Duration) {
 	}
 	r.backlogs.queued = r.getUnresolved()
 	for slot := range r.backlogs.queued.All() {
-		if participant := genesis.Participant(slot); r.downloads.missing[participant] == 0 || r.deliveries.isStarved(participant) {
+		if participant := genesis.Participant(slot); r.downloads.required[participant] == 0 || r.deliveries.isStarved(participant) {
 			r.backlogs.queued.Remove(slot)
 		}
 	}

@@ -13,9 +13,10 @@ func (d *downloads) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := d.holders.selectMostlyStoredChunks(), update.ChunkSet(0)
 	spareChunks, areKeysOverdue := d.holders.selectSpareChunks(), d.closedAt.IsDue(now-d.timing.ProgressTimeout())
 	d.queue = d.queue[:0]
+	d.orderStripes(now)
 	for _, participant := range d.order {
 		e := &d.entries[participant]
-		var needed update.ChunkSet
+		var needed, optional update.ChunkSet
 		switch e.state {
 		case stateSealed:
 			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | spareChunks
@@ -25,19 +26,20 @@ func (d *downloads) planDownloads(now time.Duration) {
 			}
 		case stateRevealed:
 			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined
-			d.submitPieces(now, e, needed)
-			needed |= mostlyStored
+			optional = d.reserves.chunks | mostlyStored
+			d.submitPieces(now, e, needed|d.reserves.chunks)
 		case stateAccepted:
 			if now >= d.holders.demand.resumeAt {
 				needed = (d.holders.demand.needed | mostlyStored) & d.holders.demand.unattested
 			}
 		}
-		if d.missing[participant] = needed &^ e.stored; d.missing[participant] != 0 {
+		d.required[participant] = needed &^ e.stored
+		if d.missing[participant] = (needed | optional) &^ e.stored; d.missing[participant] != 0 {
 			d.queue = append(d.queue, participant)
 			allMissing |= d.missing[participant]
 		}
 	}
-	d.addInterest(allMissing)
+	d.addInterest(allMissing | d.reserves.nextChunks)
 }
 
 // addInterest makes the neighbours announce chunks.
@@ -50,36 +52,65 @@ func (d *downloads) addInterest(chunks update.ChunkSet) {
 	}
 }
 
-// submitPieces audits the primary pieces together, so that their endorsements share one bitmap in an event.
-func (d *downloads) submitPieces(now time.Duration, e *entry, needed update.ChunkSet) {
-	if d.holders.getKeptChunks()&^e.stored != 0 && !d.maySubmitEarly(now, e) {
+// submitPieces starts the audit of the complete pieces among chunks. While the node completes one update after the other, the primary
+// pieces go together, so that their endorsements share one bitmap in an event. Those of a starving update do not wait, because one
+// withheld piece would otherwise make substitutes fetch all pieces of its holders.
+func (d *downloads) submitPieces(now time.Duration, e *entry, chunks update.ChunkSet) {
+	isStarving := min(e.starvedFor, now-e.progressAt) >= d.timing.ProgressTimeout()/3
+	if d.isOrderedByUpdate && d.holders.getKeptChunks()&^e.stored != 0 && !isStarving {
 		return
 	}
-	if stripes := d.getWholeStripes(needed & e.stored &^ e.submitted); stripes != 0 {
+	if stripes := d.getWholeStripes(chunks & e.stored &^ e.submitted); stripes != 0 {
 		e.submitted |= d.getChunks(stripes)
 		d.ready.Audits = append(d.ready.Audits, Audit{*e.header, stripes})
 	}
 }
 
-// maySubmitEarly reports whether the complete primary pieces of a starving update stop waiting for the others. Otherwise one withheld
-// piece would make substitutes fetch all pieces of its holders, and count those as progress.
-func (d *downloads) maySubmitEarly(now time.Duration, e *entry) bool {
-	return min(e.starvedFor, now-e.progressAt) >= d.timing.ProgressTimeout()/3
+// orderStripes puts the active stripes first, then the reserve ones, and then all others. A node completes one stripe after the
+// other, so that a slow or stalled node still holds some whole ones. If the grace period may end first, it completes one update after
+// the other instead (journal/reserve-stripes.md).
+func (d *downloads) orderStripes(now time.Duration) {
+	d.fetchOrder = d.fetchOrder[:0]
+	var ordered update.ChunkSet
+	addStripes := func(chunks update.ChunkSet) {
+		for _, stripeChunks := range d.holders.chunksByRank {
+			if stripeChunks&chunks&^ordered != 0 {
+				d.fetchOrder, ordered = append(d.fetchOrder, stripeChunks), ordered|stripeChunks
+			}
+		}
+	}
+	graceEnd, isClosed := d.Consensus.GetGraceEnd()
+	d.isOrderedByUpdate = d.getLastGroupPriority() > priorityFirstGroup || isClosed && now >= graceEnd-d.timing.Grace()/2
+	if d.isOrderedByUpdate {
+		ordered = (d.holders.auditChunks | d.holders.activeChunks) &^ d.holders.deferredChunks
+		d.fetchOrder = append(d.fetchOrder, ordered)
+	}
+	addStripes((d.holders.auditChunks | d.holders.primaryChunks) &^ d.holders.deferredChunks)
+	d.primaryCount = len(d.fetchOrder)
+	addStripes(d.holders.activeChunks &^ d.holders.deferredChunks)
+	addStripes(d.reserves.chunks &^ d.reserves.lastChunks)
+	addStripes(d.reserves.chunks)
+	addStripes(d.Geometry.GetAllChunks())
+}
+
+func (d *downloads) getLastGroupPriority() priority {
+	return d.groupPriorities[d.order[len(d.order)-1]]
 }
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
 func (d *downloads) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
-	if active := candidates & ((d.holders.auditChunks|d.holders.activeChunks)&^d.holders.deferredChunks | d.entries[participant].declined); active != 0 {
-		return d.groupPriorities[participant], active
+	groupPriority := d.groupPriorities[participant]
+	if declined := candidates & d.entries[participant].declined; declined != 0 {
+		return groupPriority, declined
 	}
 	level := 0
-	for candidates&d.holders.chunksByRank[level] == 0 {
+	for candidates&d.fetchOrder[level] == 0 {
 		level++
 	}
-	groupPriority, chunks := d.groupPriorities[participant], candidates&d.holders.chunksByRank[level]
-	if !d.closedAt.IsSet() && chunks&d.holders.spareChunks != 0 || chunks&d.holders.deferredChunks != 0 {
+	chunks := candidates & d.fetchOrder[level]
+	if !d.closedAt.IsSet() && chunks&d.holders.spareChunks&^d.holders.activeChunks != 0 || chunks&d.holders.deferredChunks != 0 {
 		// Spare and deferred pieces follow the last group.
-		groupPriority = d.groupPriorities[d.order[len(d.order)-1]]
+		groupPriority = d.getLastGroupPriority()
 	}
-	return groupPriority + 1 + priority(level), chunks
+	return groupPriority + priority(level), chunks
 }

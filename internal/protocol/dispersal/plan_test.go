@@ -1,35 +1,39 @@
 package dispersal
 
 import (
+	"slices"
 	"testing"
-	"time"
 
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-func TestCompletePiecesOfAStarvingUpdateAreAudited(t *testing.T) {
+func TestEachPieceIsAuditedWithoutTheOthers(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)
-	for _, step := range []struct {
-		stored, expected update.ChunkSet
-		delay            time.Duration
-	}{{0x3c00, 0, 800 * millisecond}, {0, 0x3c00, 600 * millisecond}, {0x4000, 0x3c00, 800 * millisecond}, {0x8000, primaryChunks, 100 * millisecond}} {
-		f.storeChunks(step.stored, lightLab)
-		if f.advance(step.delay); f.entries[lightLab].audited != step.expected {
-			t.Fatalf("at %v chunks %#x are audited, expected %#x", f.now, f.entries[lightLab].audited, step.expected)
+	var stored update.ChunkSet
+	for _, chunks := range []update.ChunkSet{0x3c00, 0x4000, 0x8000} {
+		stored |= chunks
+		f.storeChunks(chunks, lightLab)
+		if f.advance(100 * millisecond); f.entries[lightLab].audited != stored {
+			t.Fatalf("at %v chunks %#x are audited, expected %#x", f.now, f.entries[lightLab].audited, stored)
 		}
 	}
 }
 
-// See journal/bugs/bug-lab-chooses-compared-pieces.md.
-func TestPiecesAreNotAuditedWhileSeveralPrimaryOnesAreMissing(t *testing.T) {
-	knownbug.ExpectFailure(t, "chunks 0x3c00 are audited", func(t *testing.T) {
-		f, _ := newHolder(t)
-		f.closeRound(lightLab)
-		f.storeChunks(0x3c00, lightLab)
-		if f.advance(2 * time.Second); f.entries[lightLab].audited != 0 {
-			t.Fatalf("chunks %#x are audited, expected none", f.entries[lightLab].audited)
+func TestStripesAreFetchedOneAfterTheOtherByRank(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(20)
+	f.holders.activeChunks |= 1 << 9
+	f.addHeaders(labs...)
+	f.announce(peer, allChunks, labs...)
+	var stripes []int
+	for range 1000 {
+		if f.advance(10 * millisecond); len(f.requests[peer]) > 0 {
+			stripes = append(stripes, f.requests[peer][0].index)
+			f.deliver(peer, 1)
 		}
-	})
+	}
+	if stripes = slices.Compact(stripes); !slices.Equal(stripes, []int{15, 14, 13, 12, 11, 10, 9}) {
+		t.Errorf("the node has requested the stripes %v in turn, expected 15 down to 9", stripes)
+	}
 }

@@ -72,7 +72,7 @@ type RoundOptions struct {
 //	State     Fetches                                     Next states
 //	unknown   nothing                                     sealed: AddHeaders
 //	sealed    the active stripes                          revealed: AddKey
-//	revealed  also the pieces that lack endorsements
+//	revealed  also reserves and unendorsed pieces
 //	excluded  nothing                                     Follows any state but accepted: AddRefusal, SetDemand
 //	accepted  the demanded stripes                        Follows any state: SetDemand
 type entryState uint8
@@ -114,8 +114,9 @@ type entry struct {
 // Each of its parts names the other parts that it uses. Its output is that of its Machine.
 type Round struct {
 	roundState
-	// On a light node holders, downloads, deliveries and audits stay idle.
+	// On a light node holders, reserves, downloads, deliveries and audits stay idle.
 	holders    *holders
+	reserves   *reserves
 	downloads  *downloads
 	deliveries *deliveryMonitor
 	audits     *auditBatches
@@ -174,7 +175,8 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	}
 	state := &r.roundState
 	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
-	r.downloads = &downloads{roundState: state, holders: r.holders}
+	r.reserves = &reserves{roundState: state, holders: r.holders}
+	r.downloads = &downloads{roundState: state, holders: r.holders, reserves: r.reserves}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
 	r.uploads.window = sendWindow{roundState: state, publisher: r.publisher}
 	if r.Stored == nil {
@@ -183,7 +185,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.creator, _ = r.Config.CreatorIndex(r.Self)
 	r.labCount = len(r.order)
 	r.deliveries = newDeliveryMonitor(state, r.holders, r.downloads)
-	r.audits = &auditBatches{roundState: state, holders: r.holders, downloads: r.downloads, deliveries: r.deliveries}
+	r.audits = &auditBatches{roundState: state, holders: r.holders, reserves: r.reserves, downloads: r.downloads, deliveries: r.deliveries}
 	r.groupPriorities = make([]priority, memberCount)
 	r.applyLinkRate(machine.Take(&m.measuredMbit))
 	m.measurements.WindowBytes = cmp.Or(m.measurements.WindowBytes, r.getInitialWindowBytes())
@@ -265,7 +267,7 @@ func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, 
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
-	r.audits.hasUnflushedAudits = r.audits.hasUnflushedAudits || r.getChunks(stripes)&(r.holders.activeChunks|e.declined|e.substituted) != 0
+	r.audits.hasUnflushedAudits = r.audits.hasUnflushedAudits || r.getChunks(stripes)&(r.holders.activeChunks|r.reserves.chunks|e.declined|e.substituted) != 0
 	r.scheduleStep(now)
 }
 
@@ -353,6 +355,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 			r.holders.updateActiveStripes(now)
 			r.holders.readRefusals()
 			r.holders.readEndorsements(now)
+			r.reserves.selectReserveStripes(now)
 		} else {
 			r.holders.readAttestations(now)
 		}

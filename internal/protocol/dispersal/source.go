@@ -172,10 +172,14 @@ func (r *Round) storeSegment(now time.Duration, key segmentKey) {
 		return
 	}
 	r.changeSegmentState(key, states[key.index-start], segmentStored)
-	r.recordProgress(now, key.participant, chunk)
+	// A chunk that no verdict requires shows nothing about the arrival of its update.
+	isOptional := (r.downloads.missing[key.participant] &^ r.downloads.required[key.participant]).Contains(chunk)
+	if !isOptional {
+		r.recordProgress(now, key.participant, chunk)
+	}
 	r.storedSegmentCount++
 	r.downloads.failed[key.participant] &^= 1 << chunk
-	if !r.holders.spareChunks.Contains(chunk) {
+	if !r.holders.spareChunks.Contains(chunk) && !isOptional {
 		e.downloadTime = now - e.headerAt
 	}
 	if e.pending.Contains(chunk) && !slices.Contains(states, segmentRequested) {

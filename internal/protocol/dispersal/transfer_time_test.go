@@ -20,7 +20,7 @@ func TestWaitForTheDeadlineIsNoTransferTime(t *testing.T) {
 		f.storeChunks(allChunks, f.order...)
 		f.advance(59 * time.Second)
 		for _, holder := range slices.DeleteFunc(slices.Clone(f.Config.FullNodes), func(id genesis.Participant) bool { return id == f.Self })[:slowCount] {
-			f.AddProgressNote(f.now, holder, []byte{0, labCount / 2, 0, 0})
+			f.AddProgressNote(f.now, holder, []byte{0, labCount / 2, 0})
 		}
 		f.advance(time.Minute)
 		f.closeRound(f.order...)

@@ -62,7 +62,12 @@ func (u *uploads) getQuotaUse(p *peer) float64 {
 		if u.Layout.IsPrimaryHolder(creator) {
 			stripes &^= u.Layout.GetPrimaryStripes(creator)
 		}
-		credit += stripes.Count() * 2 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
+		stripeCount := stripes.Count()
+		// After the closing it may fetch a reserve stripe, which is in no plan.
+		if u.closedAt.IsSet() {
+			stripeCount++
+		}
+		credit += stripeCount * 2 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
 	}
 	return float64(p.sentCount) / float64(credit)
 }

@@ -37,7 +37,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	},
 	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header|against honest lab"},
 	{"a stripe is complete without its chunks", "dispersal/demand.go", "stored &= e.stored", "stored &= h.Geometry.GetAllChunks()", "data plane"},
-	{"an audit starts without its chunks", "dispersal/plan.go", "needed & e.stored &^ e.submitted", "d.Geometry.GetAllChunks() &^ e.submitted", "data plane"},
+	{"an audit starts without its chunks", "dispersal/plan.go", "chunks & e.stored &^ e.submitted", "d.Geometry.GetAllChunks() &^ e.submitted", "data plane"},
 	{"catch-up serves no model certificate", "catchup/server_certificates.go", "if round <= head.CertifiedRound {", "if false {", "liveness"},
 	{"catch-up serves no decision", "catchup/server_certificates.go", "if round > progress.GetDecidedRound() &&", "if false &&", "liveness"},
 }

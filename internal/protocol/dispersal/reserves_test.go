@@ -1,0 +1,106 @@
+package dispersal
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// newFinishedHolder returns a node that has its primary stripes of labs. All other holders have endorsed theirs, except that those at
+// latePositions lack 4 updates, which is too few to lag. Only their stripes lack endorsements.
+func newFinishedHolder(t *testing.T, latePositions ...int) (f *fixture, peer genesis.Participant, labs []genesis.Participant) {
+	f, peer = newHolder(t)
+	labs = f.listLightLabs(32)
+	f.dag.stripeCounts, f.dag.heldStripes = slices.Repeat([]int{len(labs)}, fullNodeCount), f.Layout.ListPrimaryStripes()
+	f.dag.endorsedStripes = f.Layout.GetStripes()
+	for _, position := range latePositions {
+		creator := f.Layout.GetCreatorAt(position)
+		f.dag.stripeCounts[creator] -= 4
+		f.dag.endorsedStripes &^= f.Layout.GetPrimaryStripes(creator)
+	}
+	f.closeRound(labs...)
+	f.storeChunks(primaryChunks, labs...)
+	return f, peer, labs
+}
+
+func TestNodeFetchesNoReserveStripeWithoutALateHolder(t *testing.T) {
+	f, peer, labs := newFinishedHolder(t)
+	f.dag.endorsedStripes = 0
+	f.announce(peer, allChunks, labs...)
+	f.advance(1400*millisecond, peer)
+	f.requireStored(labs[0], primaryChunks)
+}
+
+func TestLateHolderIsReplacedByAWholeStripe(t *testing.T) {
+	f, peer, labs := newFinishedHolder(t, 9)
+	f.announce(peer, allChunks, labs...)
+	if f.advance(1400*millisecond, peer); slices.Contains(f.holders.isLagging, true) {
+		t.Fatalf("holders lag: %v", f.holders.isLagging)
+	}
+	for _, lab := range labs {
+		if audited := f.entries[lab].audited; !audited.Contains(9) {
+			t.Fatalf("chunks %#x of lab %d are audited, expected also stripe 9", audited, lab)
+		}
+	}
+	if !f.audits.flushedChunks.Contains(9) {
+		t.Error("the verdicts on the reserve stripe wait for their batch")
+	}
+}
+
+func TestReserveStripeWithTheLeastSlackGoesFirst(t *testing.T) {
+	// The node has rank 8 in stripe 7, which has three late holders, and rank 6 in stripe 9, which has one.
+	f, _, _ := newFinishedHolder(t, 7, 8, 9)
+	f.dag.endorsedStripes = f.Layout.GetStripes() &^ (1<<7 | 1<<9)
+	for f.reserves.chunks == 0 && f.now < 2*time.Second {
+		f.advance(100 * millisecond)
+	}
+	if f.reserves.chunks != 1<<7 {
+		t.Errorf("the reserve chunks are %#x, expected those of stripe 7", f.reserves.chunks)
+	}
+}
+
+func TestReserveStripeEndsWithEnoughEndorsements(t *testing.T) {
+	f, peer, labs := newFinishedHolder(t, 9)
+	f.advance(1400 * millisecond)
+	f.dag.endorsedStripes = f.Layout.GetStripes()
+	f.advance(200 * millisecond)
+	f.announce(peer, allChunks, labs...)
+	f.advance(time.Second, peer)
+	f.requireStored(labs[0], primaryChunks)
+}
+
+// Otherwise the stripes that a node chooses to add could make it refuse an update, or take the uplink of a slow lab.
+func TestReserveStripeIsNotRequired(t *testing.T) {
+	f, _, labs := newFinishedHolder(t, 9)
+	f.connect(labs[0])
+	f.announce(labs[0], allChunks, labs[0])
+	if f.advance(1400 * millisecond); f.reserves.chunks == 0 {
+		t.Fatal("the node has selected no reserve stripe")
+	}
+	if len(f.requests[labs[0]]) > 0 || f.deliveries.isStarved(labs[1]) {
+		t.Errorf("the lab is asked for %v, or an update starves", f.requests[labs[0]])
+	}
+}
+
+func TestSaturatedNodeFetchesNoReserveStripe(t *testing.T) {
+	f, peer, labs := newFinishedHolder(t, 9)
+	f.dag.lag = 31 * millisecond
+	f.announce(peer, allChunks, labs...)
+	f.advance(1400*millisecond, peer)
+	f.requireStored(labs[0], primaryChunks)
+}
+
+func TestNodeCompletesWholeUpdatesInTheSecondHalfOfTheGracePeriod(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(30)
+	f.closeRound(labs...)
+	f.advance(f.timing.Grace() / 2)
+	f.announce(peer, primaryChunks, labs...)
+	for f.entries[labs[len(labs)-1]].stored == 0 && f.now < f.timing.Grace() {
+		f.advance(10 * millisecond)
+		f.deliver(peer, 1)
+	}
+	f.requireStored(labs[0], primaryChunks)
+}
