@@ -167,7 +167,8 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 		hasProgressed := w.hasProgressed && (!r.hasShortTimeouts(w) || supply.isIncomplete())
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
 		if hasProgressed || w.supply == SupplyComplete && supply != SupplyComplete {
-			w.idleFor = 0
+			// Progress does not shorten the setup time of AddRestart.
+			w.idleFor = min(w.idleFor+interval, 0)
 		} else if supply != SupplyQueued && supply != SupplyNone {
 			w.idleFor += interval
 		}

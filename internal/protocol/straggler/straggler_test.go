@@ -18,7 +18,7 @@ var testRule = Rule{
 
 // runTimelines advances round by one second per character, and returns the initials of the states after each. A timeline has the
 // supplies of one update: . none, q queued, u unseen, l lacking, k keyless, c complete, d disputed, and p and C for lacking and complete with progress. r is
-// lacking with a restart. The deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
+// lacking with a restart, and R with a slower one. The deadline passes after deadlineSeconds, and a quorum has refused whatever the node has.
 func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []string {
 	states, refused := make([]string, len(timelines)), map[genesis.Participant]int{}
 	for second := range timelines[0] {
@@ -29,9 +29,9 @@ func runTimelines(round *Round, deadlineSeconds int, timelines ...string) []stri
 				supplies[index] = map[byte]Supply{'p': SupplyLacking, 'C': SupplyComplete}[timeline[second]]
 				round.AddProgress(genesis.Participant(index))
 			}
-			if timeline[second] == 'r' {
+			if setupTime := map[byte]time.Duration{'r': time.Second, 'R': 3 * time.Second}[timeline[second]]; setupTime > 0 {
 				supplies[index] = SupplyLacking
-				round.AddRestart(genesis.Participant(index), time.Second)
+				round.AddRestart(genesis.Participant(index), setupTime)
 			}
 			if supplies[index] != SupplyNone {
 				unresolved = append(unresolved, genesis.Participant(index))
@@ -77,6 +77,7 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "the progress of others does not count in a backoff", timelines: "CCCC", expected: "AASX", isInBackoff: true},
 		{name: "an update in backoff counts once it has arrived", timelines: "ppqcccc", expected: "ASRRRXX", isInBackoff: true},
 		{name: "a restart starts the timeout again after the setup", timelines: "llrllll", expected: "AAAAASX"},
+		{name: "progress does not shorten the setup", timelines: "lRplllll", expected: "AAAAAASX"},
 		{name: "only the first restart counts", timelines: "lrlrlll", expected: "AAAASXX"},
 		{name: "the outage of a restart is no hold in a backoff", timelines: "lrpppp", expected: "AAASXX", isInBackoff: true},
 		{name: "a drip holds a round without a limit", timelines: "pppppppppp", expected: "AAAAAAAAAA"},
