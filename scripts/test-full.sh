@@ -25,7 +25,7 @@ test_libraries() { python/test-libraries.sh; }
 
 test_virtual_time() {
   go list ./... | grep -Ev "$real_time" | run_when_idle xargs go test -vet=off -timeout 75m
-  run_when_idle go test -vet=off -tags purego ./internal/codec ./internal/merkle ./internal/model ./internal/update
+  run_when_idle go test -vet=off -tags purego ./internal/codec ./internal/model
 }
 
 test_races() {

@@ -86,7 +86,7 @@ type pieceReader struct {
 	round    *Round
 	id       update.ID
 	stripe   int
-	cipher   update.Cipher
+	cipher   *update.Cipher
 	segments []*storedSegment
 }
 

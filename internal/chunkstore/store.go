@@ -78,7 +78,7 @@ type payload struct {
 	isExpected bool
 	root       signing.Hash
 	segments   []*storedSegment // by index
-	cipher     update.Cipher
+	cipher     *update.Cipher
 }
 
 // Round is the chunks of one round.

@@ -112,14 +112,13 @@ func (s *State) ApplyArriving(results [][]byte, step Step, waitForPrefix func(st
 
 // hashChunks sets the leaves that are zero, of the chunks within the bytes [start, end).
 func (s *State) hashChunks(leaves []signing.Hash, start, end int) {
-	blob := s.GetBlob()
-	for index, endIndex := (start+CheckpointChunkSize-1)/CheckpointChunkSize, end/CheckpointChunkSize; index < endIndex; index++ {
-		first := index
-		for index < endIndex && leaves[index].IsZero() {
-			index++
+	blob, first := s.GetBlob(), (start+CheckpointChunkSize-1)/CheckpointChunkSize
+	parallel.ForEach(end/CheckpointChunkSize-first, func(offset int) {
+		if index := first + offset; leaves[index].IsZero() {
+			from, to := blob.GetChunkRange(index)
+			leaves[index] = blob.HashChunk(index, s.data[from:to])
 		}
-		blob.HashChunks(leaves[first:index], first, s.data)
-	}
+	})
 }
 
 func (s *State) newRules(results [][]byte, step Step) Rules {

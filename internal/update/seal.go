@@ -1,6 +1,10 @@
 package update
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
@@ -59,4 +63,28 @@ func (r Reveal) ComputePayloadHash(origin Origin) signing.Hash {
 func VerifyReveal(networkID signing.Hash, header certificate.Header, reveal []byte) bool {
 	origin := Origin{networkID, header.Round, header.Participant}
 	return len(reveal) == len(Reveal{}) && Reveal(reveal).ComputePayloadHash(origin) == header.PayloadHash
+}
+
+// Cipher is AES-256 in counter mode, with one key stream per stripe. It is safe for concurrent use.
+type Cipher struct{ block cipher.Block }
+
+// NewCipher returns the cipher of origin's payload.
+func NewCipher(origin Origin, key SealKey) *Cipher {
+	cipherKey := origin.newMessage("seal-cipher").Hash(signing.Hash(key)).Digest()
+	block, err := aes.NewCipher(cipherKey[:])
+	if err != nil {
+		panic(err) // The key length is constant.
+	}
+	return &Cipher{block}
+}
+
+// XORKeyStream encrypts or decrypts source, the bytes of a piece from offset on, into destination.
+// The two overlap entirely or not at all.
+func (c *Cipher) XORKeyStream(destination, source []byte, stripe, offset int) {
+	var counter, skipped [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], uint64(stripe))
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
+	stream := cipher.NewCTR(c.block, counter[:])
+	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
+	stream.XORKeyStream(destination, source)
 }

@@ -1,7 +1,0 @@
-//go:build !amd64 || purego
-
-package merkle
-
-import "github.com/jinhollow/jinhollow/signing"
-
-func hashInLanes([]signing.Hash, []leafInput) (isHashed bool) { return false }
