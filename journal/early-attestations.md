@@ -30,3 +30,24 @@ With early attestations the slowest 1% of the labs waited for their own download
 | 10 full nodes at 3.5 Mbit/s and 20 light ones, the last; worse of two seeds | 35.1 | 33.0 | 30.7 |
 | 15 at 100 Mbit/s and 45 light ones | 7.4 | 7.2 | 6.0 |
 | 45 at about 250 Mbit/s and 105 light ones | 3.04 | 3.00 | 2.0 |
+
+## Substitutes after the cut
+
+Half a second after the cut, 8 to 13 of 64 stripes were unattested, and 3 to 7 of them then waited for a stalled holder until the `HolderTimeout`. The scenario has 201 nodes at true size, links that differ by 20%,
+3% of the nodes paused at any time, a quarter of them on slow CPUs, and an aggregation that is slowed four times to match the real hosts. Cells are seconds from the cut to the model, for seeds 2 and 3.
+
+| Substitutes | Cut to model |
+|---|---|
+| One `HolderTimeout` after most holders have attested anything | 3.06, 3.44 |
+| By rank, after one dissemination, with one spare, if that takes a download on at most half of the nodes | 2.67, 2.36 |
+| With two spares, and at most one download per node | 2.35, 2.19 |
+| **The same after half a dissemination** | 2.15, 2.19 |
+
+Without pauses the last rule but one costs 1.5 to 2% more bytes and gains nothing.
+
+**Failed: an earlier timeout for the balanced plan,** once an eighth of the attestations is missing: 2.45 s against 2.55 s in a similar scenario. It started 324 downloads, which delayed the vote by 0.25 s,
+and each late attestation changed the plan, so substitutes at ranks up to 92 began and dropped stripes. Ranks are monotonic, and a node keeps a stripe that it has begun.
+
+**Slow CPUs are not helped.** With 4% of the nodes at an eighth of the speed, nearly every stripe has such a holder, and replacing them takes as long as their 3 s of computation.
+
+**Failed: hedging beside the plan's substitutes.** With 14 of 45 holders that lie, the model took 21.1 s instead of 17.4 s, because the hedged stripes took the links from the planned ones.

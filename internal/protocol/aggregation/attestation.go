@@ -74,12 +74,10 @@ type stripeClaims struct {
 type tally struct {
 	layout  *availability.Layout
 	stripes []stripeClaims
-	// lastDigests holds the accepted digest of each creator's latest attestation.
-	lastDigests []signing.Hash
 }
 
 func newTally(layout *availability.Layout) tally {
-	t := tally{layout: layout, lastDigests: make([]signing.Hash, layout.GetNodeCount())}
+	t := tally{layout: layout}
 	for range layout.GetStripeCount() {
 		t.stripes = append(t.stripes, stripeClaims{byKey: map[claimKey]*claim{}, byCreator: map[genesis.Creator]*claim{}})
 	}
@@ -97,7 +95,6 @@ func (t *tally) add(creator genesis.Creator, body []byte) availability.StripeSet
 	if reader.Finish() != nil || roots.indexes&^t.layout.GetStripes() != 0 {
 		return 0
 	}
-	t.lastDigests[creator] = acceptedDigest
 	minCount := t.layout.GetThreshold(t.layout.GetMinDepth())
 	for stripe := range roots.indexes.All() {
 		claims, key := &t.stripes[stripe], claimKey{acceptedDigest, roots.values[stripe]}
@@ -147,15 +144,17 @@ func (t *tally) findAttestedRoot(stripe int, acceptedDigest signing.Hash) (signi
 // Attestations tells the payload transfer which holders of a round have failed. It implements dispersal.Attestations.
 type Attestations struct{ round *round }
 
-// GetAttesters returns the creators whose latest attestation is of the node's table.
-func (a Attestations) GetAttesters() lattice.CreatorSet {
-	attesters := lattice.NewCreatorSet(a.round.layout.GetNodeCount())
-	for creator, digest := range a.round.tally.lastDigests {
-		if digest == a.round.acceptedDigest {
-			attesters.Add(genesis.Creator(creator))
+// ListAttestedStripes returns, by creator, the stripes whose latest attestation is of the node's table.
+func (a Attestations) ListAttestedStripes() []availability.StripeSet {
+	attested := make([]availability.StripeSet, a.round.layout.GetNodeCount())
+	for stripe, claims := range a.round.tally.stripes {
+		for creator, c := range claims.byCreator {
+			if c.acceptedDigest == a.round.acceptedDigest {
+				attested[creator] = attested[creator].With(stripe)
+			}
 		}
 	}
-	return attesters
+	return attested
 }
 
 // FindFailedAttesters returns the creators that contradict an attested or own root, and few others without which no two attesters

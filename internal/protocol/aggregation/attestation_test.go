@@ -142,7 +142,7 @@ func TestRestartsLeaveCapacityToAttestTheDecidedTable(t *testing.T) {
 				storedNotes, byteCount = append(storedNotes, gossip.Note{Kind: note.Kind, Creator: n.id, Body: note.Body}), byteCount+len(note.Body)
 			}
 		}
-		if !n.demand.Attestations.GetAttesters().Has(n.round.creator) {
+		if n.demand.Attestations.ListAttestedStripes()[n.round.creator] == 0 {
 			t.Fatal("the node's latest attestation is not of the decided table")
 		}
 	}

@@ -14,10 +14,13 @@ import (
 // unattestedTimeoutFactor times HolderTimeout is how long a node waits for a further attester while most holders have attested nothing.
 const unattestedTimeoutFactor = 4
 
+// spareSubstituteCount of the substitutes in selectHedgedStripes may be slow or fail too.
+const spareSubstituteCount = 2
+
 // Attestations is what the full nodes have attested for the table of SetDemand.
 type Attestations interface {
-	// GetAttesters returns the creators that have attested any stripe.
-	GetAttesters() lattice.CreatorSet
+	// ListAttestedStripes returns the stripes that each creator has attested.
+	ListAttestedStripes() []availability.StripeSet
 	// FindFailedAttesters returns the creators that cannot be expected to attest the right roots.
 	FindFailedAttesters() lattice.CreatorSet
 }
@@ -36,6 +39,8 @@ type demand struct {
 	// held is the plan at the cut.
 	held  []availability.StripeSet
 	depth int
+	// hedged is the union of the results of selectHedgedStripes.
+	hedged availability.StripeSet
 	// substituteLoad is the most stripes per Mbit/s that any creator has had to add.
 	substituteLoad float64
 	// resumeAt is when the node fetches pieces again, if it lacked those of over a quarter of the labs at its cut. Until then the
@@ -76,11 +81,11 @@ func (h *holders) readAttestations(now time.Duration) {
 	if d.unattested == 0 {
 		return
 	}
-	attesters, failedAttesters := d.attestations.GetAttesters(), d.attestations.FindFailedAttesters()
+	attested, failedAttesters := d.attestations.ListAttestedStripes(), d.attestations.FindFailedAttesters()
 	attesterCount, holderCount := 0, 0
 	for creator := range genesis.Creator(len(h.isLagging)) {
 		if h.Layout.IsPrimaryHolder(creator) {
-			if holderCount++; attesters.Has(creator) {
+			if holderCount++; attested[creator] != 0 {
 				attesterCount++
 			}
 		}
@@ -94,7 +99,7 @@ func (h *holders) readAttestations(now time.Duration) {
 	}
 	failed := make([]availability.StripeSet, len(h.isLagging))
 	for creator, replaced := range h.replaced {
-		if hasAttested := attesters.Has(genesis.Creator(creator)); !hasAttested && now >= dueAt || failedAttesters.Has(genesis.Creator(creator)) {
+		if hasAttested := attested[creator] != 0; !hasAttested && now >= dueAt || failedAttesters.Has(genesis.Creator(creator)) {
 			failed[creator] = h.Layout.GetStripes()
 		} else if !hasAttested || !h.isLagging[creator] {
 			failed[creator] = replaced
@@ -104,9 +109,14 @@ func (h *holders) readAttestations(now time.Duration) {
 		d.failed = failed
 		h.activeByCreator, d.depth = h.measured.AddHolders(d.held, d.held, func(stripe int, creator genesis.Creator) bool { return failed[creator].Contains(stripe) })
 	}
+	// Once the plan has substitutes of its own, further ones would take their links.
+	isHedgeDue := 2*attesterCount > holderCount && now >= d.attesterAt+h.timing.Dissemination()/2+h.timing.ProcessingDelay
+	if isHedgeDue && slices.Equal(h.activeByCreator, d.held) {
+		d.hedged |= h.selectHedgedStripes(attested, failedAttesters)
+	}
 	active, depth := slices.Clone(h.activeByCreator), d.depth
-	d.needed = h.activeChunks&^h.deferredChunks | h.getChunks(active[h.creator]&^d.held[h.creator])
-	h.linkToHolders(active[h.creator] & h.getWholeStripes(d.unattested))
+	d.needed = h.activeChunks&^h.deferredChunks | h.getChunks(active[h.creator]&^d.held[h.creator]|d.hedged)
+	h.linkToHolders((active[h.creator] | d.hedged) & h.getWholeStripes(d.unattested))
 	for creator := range genesis.Creator(len(active)) {
 		active[creator] &^= d.held[creator]
 	}
@@ -116,6 +126,35 @@ func (h *holders) readAttestations(now time.Duration) {
 	if lateness := now - dueAt - h.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
 		d.needed |= h.getReach(depth, lateness)
 	}
+}
+
+// selectHedgedStripes returns the stripes for which the node is needed if the planned holders attest nothing more. It returns none while
+// that takes more than one download per node, which would delay the vote and the results. The substitutes go by rank, so nodes that
+// know different attestations still choose enough (journal/early-attestations.md).
+func (h *holders) selectHedgedStripes(attested []availability.StripeSet, failedAttesters lattice.CreatorSet) (own availability.StripeSet) {
+	downloadCount := 0
+	for stripe := range h.getWholeStripes(h.demand.unattested).All() {
+		var substitutes []genesis.Creator
+		h.Layout.FindSufficientDepth(stripe, func(creator genesis.Creator) bool {
+			switch {
+			case attested[creator] == 0 || failedAttesters.Has(creator):
+				return false
+			case attested[creator].Contains(stripe):
+				return true
+			case (h.demand.held[creator] | h.replaced[creator]).Contains(stripe):
+				return false
+			}
+			substitutes = append(substitutes, creator)
+			return len(substitutes) > spareSubstituteCount
+		})
+		if downloadCount += len(substitutes); slices.Contains(substitutes, h.creator) {
+			own = own.With(stripe)
+		}
+	}
+	if downloadCount > h.Layout.GetNodeCount() {
+		return 0
+	}
+	return own
 }
 
 // countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a primary piece that it keeps.

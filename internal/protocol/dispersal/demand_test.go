@@ -8,31 +8,32 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 type fakeAttestations struct {
-	attesters       lattice.CreatorSet
+	attested        []availability.StripeSet
 	failedAttesters lattice.CreatorSet
 }
 
 func newFakeAttestations() fakeAttestations {
-	return fakeAttestations{attesters: lattice.NewCreatorSet(fullNodeCount), failedAttesters: lattice.NewCreatorSet(fullNodeCount)}
+	return fakeAttestations{attested: make([]availability.StripeSet, fullNodeCount), failedAttesters: lattice.NewCreatorSet(fullNodeCount)}
 }
 
-func (a fakeAttestations) GetAttesters() lattice.CreatorSet        { return a.attesters }
-func (a fakeAttestations) FindFailedAttesters() lattice.CreatorSet { return a.failedAttesters }
+func (a fakeAttestations) ListAttestedStripes() []availability.StripeSet { return a.attested }
+func (a fakeAttestations) FindFailedAttesters() lattice.CreatorSet       { return a.failedAttesters }
 
 func drawRing(file *genesis.File) {
 	file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 1, 0
 }
 
-// attestAllBut makes every creator an attester but those at the given ring positions.
-func (f *fixture) attestAllBut(attestations fakeAttestations, positions ...int) {
+// attestAllBut makes every creator but those at the given ring positions attest its primary stripes other than withheld.
+func (f *fixture) attestAllBut(attestations fakeAttestations, withheld availability.StripeSet, positions ...int) {
 	for creator := range genesis.Creator(fullNodeCount) {
-		attestations.attesters.Add(creator)
+		attestations.attested[creator] = f.Layout.GetPrimaryStripes(creator) &^ withheld
 	}
 	for _, position := range positions {
-		attestations.attesters.Remove(f.Layout.GetCreatorAt(position))
+		attestations.attested[f.Layout.GetCreatorAt(position)] = 0
 	}
 }
 
@@ -44,7 +45,7 @@ func TestOnlyTheNeededSubstitutesReplaceOverdueAttesters(t *testing.T) {
 	f.announce(peer, allChunks, lightLab, lightLab+1)
 	f.advance(4*time.Second, peer)
 	f.requireStored(lightLab, 0x8000)
-	f.attestAllBut(attestations, 9)
+	f.attestAllBut(attestations, unattested, 9)
 	f.advance(1400*millisecond, peer)
 	f.requireStored(lightLab, 0x8000)
 	f.advance(400*millisecond, peer)
@@ -153,5 +154,21 @@ func TestLostHolderLagsUntilItReportsProgress(t *testing.T) {
 	f.AddProgressNote(f.now, f.Config.FullNodes[lost], []byte{0, 1, 0})
 	if f.advance(time.Second); f.holders.activeChunks != primaryChunks {
 		t.Errorf("the node holds %#x after the holder's note, expected %#x", f.holders.activeChunks, primaryChunks)
+	}
+}
+
+// The holder at position 9 has attested nothing. The node is the first substitute for stripe 9, and the fourth for stripe 6.
+func TestFewUnattestedStripesGetSubstitutesBeforeTheTimeout(t *testing.T) {
+	for unattested, expected := range map[availability.StripeSet]update.ChunkSet{0x03c0: 0x0380, 0x03f0: 0} {
+		f, peer := newHolder(t)
+		f.closeRound(lightLab)
+		attestations := newFakeAttestations()
+		f.attestAllBut(attestations, 0, 9)
+		f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), unattested, attestations)
+		f.announce(peer, allChunks, lightLab)
+		f.advance(100*millisecond, peer)
+		f.requireStored(lightLab, 0)
+		f.advance(600*millisecond, peer)
+		f.requireStored(lightLab, expected)
 	}
 }

@@ -56,6 +56,8 @@ var mutants = [][4]string{
 	{"refusing holders are awaited", "round.go", "r.holders.readRefusals()", ""},
 	{"no hysteresis", "holders.go", "lagThreshold = 3", "lagThreshold = 2"},
 	{"no further stripes for attestations", "demand.go", "lateness >= 0 {", "false {"},
+	{"no hedged stripes", "demand.go", "d.hedged |= h.", "d.hedged &= h."},
+	{"unbounded hedged stripes", "demand.go", "downloadCount > h.Layout.GetNodeCount()", "downloadCount < 0"},
 	{"contested stripes wait", "demand.go", "|| failedAttesters.Has(genesis.Creator(creator))", "|| failedAttesters == nil"},
 	{"a slow node keeps fetching at its cut", "plan.go", "now >= d.holders.demand.resumeAt", "true"},
 	{"the last verdicts wait", "audit_batches.go", "\ta.flushVerdictsIfComplete(now)", ""},
