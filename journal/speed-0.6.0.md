@@ -28,3 +28,8 @@ Other tenants took 26% of the median host's busy time, and up to 65%. The last n
 
 The traced run took 18.3 s, on other hosts, which lost 39% at the median and up to 81%. It lost three updates, all on hosts that lost 69% or more. Their labs were scheduled to publish within 3.5 s of the deadline, and not as advised.
 One published after the network's first deadline, one 0.1 s before it, and one not at all.
+
+## After the first changes
+
+**Questions for separate machines.** Whole-stripe substitution, attestations before the cut and hedged gossip gain in the simulator, but earlier simulated gains did not show on real hosts. Do these, on the same 75 hosts?
+And on kernel TCP with an MTU of 1500, where 40 hosts suffice: do advised labs, without spare pieces and with a short lead, keep every update when 180 full nodes fail at the deadline?
