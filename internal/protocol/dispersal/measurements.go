@@ -166,7 +166,7 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 			pendingCount++
 		}
 	}
-	isLimitedByLabs := !isComplete && now < graceEnd-a.timing.Grace() && 3*(timelyCount-meter.endorsedCount) <= timelyCount &&
+	isLimitedByLabs := !isComplete && 3*(timelyCount-meter.endorsedCount) <= timelyCount &&
 		a.areAllStarved(a.Consensus.GetTimely().Without(endorsed))
 	// A single pending update is more likely due to its lab than to the holders' links.
 	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount

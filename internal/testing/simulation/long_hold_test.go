@@ -48,3 +48,20 @@ func TestHonestLabWithTheRateOfADripLosesNoUpdate(t *testing.T) {
 		t.Errorf("round 1 is decided %.1f s after its deadline, expected at least 35 s", seconds)
 	}
 }
+
+// See journal/bugs/bug-dripping-labs-lengthen-every-lead.md.
+func TestDrippingLabsLengthenNoOtherLead(t *testing.T) {
+	report := requireNoViolation(t, `
+		labs = 20
+		full_nodes = 7
+		rounds = 3
+		genesis = {round_period = "2m"}
+		model = {parameters = 4_000_000, trainer = "synthetic"}
+		host = [{false_refusal_rate = 0.0}]
+		link = [{upload_mbit = 200, download_mbit = 200, round_trip = "100ms"}]
+		publish = [{advised = true}, {nodes = "4", skip = true}]
+		adversary = [{kind = "drip", nodes = "14-19", rounds = "2"}]`)
+	if before, after := report.Rounds[1].DeadlineWaitSeconds, report.Rounds[2].DeadlineWaitSeconds; after > before+1 {
+		t.Errorf("the labs publish %.1f s before the deadline after a round with drips, expected the %.1f s of before", after, before)
+	}
+}
