@@ -23,6 +23,48 @@ The ascent costs under 0.01 nats under either rule. The chosen rule did no measu
 - **One outlier of a heavy scorer,** whose unit was near 0 by chance, gave a light lab an average effect of -7 and took its reputation. One measurement of such a scorer now counts as at most 4 units.
 - **Reversal** cost a lab of `restarts` 6% while a GPT with fragments oscillated. It now spares a lab that agrees and responds as most do.
 
+## One heavy scorer
+
+Beside a lab with two thirds of the weight, its one measurement of the response was every bound. The table replays recorded scores of the built-in model under each rule: 660 honest light labs, most for 80 rounds, and 60 plain flippers.
+
+| A shortfall does not count if | Unpaid honest rounds | Honest labs with over 2 | Flips paid from round 7 |
+|---|---|---|---|
+| Never | 44 | 9 | 4.7% |
+| **Over half of the other scorers give a positive response** | 5 | 1 | 5.3% |
+| The same, above 0.05 or 0.2 | 5, 11 | 1, 2 | 5.1%, 4.8% |
+| Half of them do | 3 | 1 | 11% |
+| All of them do | 33 | 7 | 4.8% |
+| Over half do, and the heavy lab's is above -1.5 | 15 | 2 | 5.3% |
+
+On 24 full runs with the new seeds 7201 to 7212, honest labs lost 9 rounds before and none after. Twelve single flippers were unpaid in 283 of 360 rounds, and in 294 before.
+
+## Sparse labs with noisy labels
+
+**A wrong guess:** that a longer window would show such a lab's weak signal. Once the model has converged, its response is about 0.2 deviations per round, which 9 rounds do not tell from noise. Only its norm explains that.
+So the expected signal is divided by a power of its squared norm over the typical one. The forgers keep the size of the first round, while honest updates shrink.
+
+| Power | Unpaid rounds of the tester's lab, of 24 | Of 36 other honest labs | Of two kinds of sparse forgers, of 144 |
+|---|---|---|---|
+| 0, as before | 15 | 3 | 124 |
+| 1 | 2 | 2 | 65 |
+| 1.5 | Not run | 1 | 50 |
+| **2** | 0 | 0 | 44 |
+
+Exempting a lab whose divided share is under an eighth paid the honest labs too, but also 89 of the tester's 90 forgeries.
+
+## A still model
+
+Runs of a linear model in which an accepted update of a fixed batch order was unpaid, at 9 rates from 1e-5 to 2e-3 with 6 seeds each:
+
+| The model is still up to a root mean square of | Runs, of 54 |
+|---|---|
+| Never | 30 |
+| 0.00003 | 16 |
+| 0.0001 | 3 |
+| **0.0002** | 1 of 80 on new seeds, just above the limit |
+
+The limit is absolute, because a lab's node compares signatures and not weights. It presumes weights of about 0.01 to 1.
+
 ## Signatures
 
 | Option for untouched blocks | Verdict |

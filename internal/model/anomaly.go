@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -100,7 +101,7 @@ func (c *comparison) measureReversal(lab *change) float64 {
 	if lab.agreement > max(c.typical.agreement/2, c.getNoise()) && lab.response > max(c.typical.response/2, c.getNoise()) {
 		return -1
 	}
-	return min(min(2*min(c.typical.persistence, 0)-lab.persistence, 1-2*c.typical.distance)/(4*c.getNoise())-1.5, 1)
+	return min(min(2*min(c.typical.persistence, 0)-lab.persistence, 1-2*c.typical.distance)*math.Sqrt(c.countOwnBits(lab))/4-1.5, 1)
 }
 
 // getChanceResponse returns about four deviations of the response of a lab that has none. The noise of a tiny model has a low rank,
@@ -117,14 +118,20 @@ func (c *comparison) getChanceResponse(lab *change) float64 {
 // little signal to measure, but it drifts at least as far as most. Noisy replays of one update are all equally far apart.
 func (c *comparison) measureNoise(lab *change) float64 {
 	// A lab under minTouchedShare may share too few values with its peers to show its signal.
-	const minTouchedShare = 0.125
-	touchedShare := min(float64(lab.current.touchedCount)/c.bitCount, 1)
-	if touchedShare < minTouchedShare {
+	const minTouchedShare, maxSparseShare = 0.125, 0.5
+	signalShare := min(float64(lab.current.touchedCount)/c.bitCount, 1)
+	if signalShare < minTouchedShare {
 		return -1
 	}
+	// Noisy data adds to the norm, and not to the signal. A dense lab has no such excuse, or noise would only need to be large.
+	if signalShare < maxSparseShare && lab.current.squaredNorm > c.typicalSquaredNorm {
+		// The square leaves a margin, because the noise of one tensor can be far above that of the whole update.
+		varianceRatio := lab.current.squaredNorm / c.typicalSquaredNorm
+		signalShare /= varianceRatio * varianceRatio
+	}
 	ratio := c.getChangeRatio(lab)
-	// The signal beyond that of noise, which is 1, is proportional to touchedShare. The response shows what maxSignal has cut off.
-	expectedSignal := min(c.typical.signal, 1+touchedShare*max(c.typical.signal-1, c.typical.response*c.typical.response*c.bitCount))
+	// The signal beyond that of noise, which is 1, is proportional to signalShare. The response shows what maxSignal has cut off.
+	expectedSignal := min(c.typical.signal, 1+signalShare*max(c.typical.signal-1, c.typical.response*c.typical.response*c.bitCount))
 	minSignal := min(expectedSignal/2-0.3, 2.2) + clamp(2*(ratio-1.2), 0, 0.5)*clamp(expectedSignal-2, 0, 1)
 	// A weak response shows sooner in the median over the peers than in their squares.
 	minResponse := max(0.7*c.getNoise(), c.typical.response/8)
@@ -141,30 +148,54 @@ func (c *comparison) measureNoise(lab *change) float64 {
 	return min(anomaly, anomaly*c.getPeerShare())
 }
 
-// measureSizes finds the updates that are far larger than most, beyond what their labs' weights explain.
+// measureSizes finds the oversized updates. One may be a spike of the loss, and costs no credit. Ordinary ones in between do not offset a second.
 func (c *comparison) measureSizes(labs []*change) map[*change]float64 {
-	// The norm grows at most in proportion to the steps, for which the weight stands.
-	const maxRatioPerWeight = 4
-	isAbove := func(ratio float64, getValue func(*change) float64) func(*change) bool {
-		var values []float64
-		var weights []int
-		for _, lab := range labs {
-			values, weights = append(values, getValue(lab)), append(weights, lab.weight)
-		}
-		// Faulty labs cannot lower the value of this rank below the honest labs' median, whoever is absent.
-		totalWeight := weighted.Sum(weights)
-		limit := ratio * weighted.Sort(values, weights).Select(min((totalWeight+(weighted.Sum(c.current.roster)-1)/3)/2, totalWeight-1))
-		return func(lab *change) bool { return getValue(lab) > limit }
+	isOversized, anomalies := c.current.findOversized(), map[*change]float64{}
+	wasOversized := map[int]bool{}
+	for index := 0; len(isOversized) > 0 && index < len(c.history); index++ {
+		maps.Copy(wasOversized, c.history[index].findOversized())
 	}
-	isLarge := isAbove(maxNormRatio, func(lab *change) float64 { return math.Sqrt(lab.current.squaredNorm) })
-	isLargeForWeight := isAbove(maxRatioPerWeight, func(lab *change) float64 { return math.Sqrt(lab.current.squaredNorm) / float64(lab.weight) })
-	anomalies := map[*change]float64{}
 	for _, lab := range labs {
-		if anomalies[lab] = -1; isLarge(lab) && isLargeForWeight(lab) {
+		switch {
+		case !isOversized[lab.participant]:
+			anomalies[lab] = -1
+		case wasOversized[lab.participant]:
+			anomalies[lab] = maxAnomaly
+		default:
 			anomalies[lab] = 1
 		}
 	}
 	return anomalies
+}
+
+// findOversized returns the participants whose updates are far larger than most, beyond what their weights explain.
+func (s Signatures) findOversized() map[int]bool {
+	// The norm grows at most in proportion to the steps, for which the weight stands.
+	const maxRatioPerWeight = 4
+	participants, isOversized := s.listPresent(), map[int]bool{}
+	if len(participants) == 0 {
+		return isOversized
+	}
+	isAbove := func(ratio float64, getValue func(participant int) float64) func(participant int) bool {
+		var values []float64
+		var weights []int
+		for _, participant := range participants {
+			values, weights = append(values, getValue(participant)), append(weights, s.roster[participant])
+		}
+		// Faulty labs cannot lower the value of this rank below the honest labs' median, whoever is absent.
+		totalWeight := weighted.Sum(weights)
+		limit := ratio * weighted.Sort(values, weights).Select(min((totalWeight+(weighted.Sum(s.roster)-1)/3)/2, totalWeight-1))
+		return func(participant int) bool { return getValue(participant) > limit }
+	}
+	getNorm := func(participant int) float64 { return math.Sqrt(s.labs[participant].squaredNorm) }
+	isLarge := isAbove(maxNormRatio, getNorm)
+	isLargeForWeight := isAbove(maxRatioPerWeight, func(participant int) float64 { return getNorm(participant) / float64(s.roster[participant]) })
+	for _, participant := range participants {
+		if isLarge(participant) && isLargeForWeight(participant) {
+			isOversized[participant] = true
+		}
+	}
+	return isOversized
 }
 
 // measureCopy finds an update that is far nearer to that of a lab with a lower index than to any of its own earlier ones.

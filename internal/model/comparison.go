@@ -67,6 +67,8 @@ type comparison struct {
 	// bitCount is the number of sampled values that the typical lab has touched.
 	bitCount float64
 	typical  change
+	// typicalSquaredNorm is the median signature.squaredNorm.
+	typicalSquaredNorm float64
 }
 
 func compareSignatures(rounds []Signatures) (c comparison) {
@@ -108,6 +110,7 @@ func compareSignatures(rounds []Signatures) (c comparison) {
 		return c
 	}
 	c.bitCount = max(c.findQuantile(1, 2, func(lab *change) float64 { return float64(lab.current.touchedCount) }), 1)
+	c.typicalSquaredNorm = c.findQuantile(1, 2, func(lab *change) float64 { return lab.current.squaredNorm })
 	peers := c.drawPeers()
 	for _, lab := range c.changes {
 		c.compareWithPeers(lab, peers)
@@ -224,6 +227,11 @@ func findMedianAndDeviation(values []float64, weights []int) (median, deviation 
 
 // getNoise returns the deviation of the cosine of two independent signatures.
 func (c *comparison) getNoise() float64 { return 1 / math.Sqrt(c.bitCount) }
+
+// countOwnBits replaces bitCount for a statistic of one lab's values. Chance is greater in those of a sparse lab.
+func (c *comparison) countOwnBits(lab *change) float64 {
+	return clamp(float64(lab.current.touchedCount), 1, c.bitCount)
+}
 
 // getChangeRatio is about 1 for a lab like most. One with other data pulls in a steady direction, and has at most 0.75.
 func (c *comparison) getChangeRatio(lab *change) float64 {

@@ -17,7 +17,14 @@ const (
 	minDrift = 1.2
 	// After a change of up to maxChanceSigns, the next update may have the same signs by chance.
 	maxChanceSigns = 16
+	// Updates whose values have a root mean square of up to maxStillValue can move the model too little to change a sampled sign.
+	maxStillValue = 2e-4
 )
+
+// isModelStill reports whether the steps are tiny, and the labs show no response to them. The same batches then give the same signs.
+func (c *comparison) isModelStill() bool {
+	return len(c.changes) > 0 && c.current.getRootMeanSquare(c.typicalSquaredNorm) <= maxStillValue && c.typical.response < 2*c.getNoise()
+}
 
 // earlierUpdate identifies a signature in comparison.history.
 type earlierUpdate struct{ age, participant int }
@@ -72,7 +79,8 @@ func (c *comparison) isExactReplay(lab *change, source earlierUpdate) bool {
 	}
 	if isWhole {
 		drift := c.measureDrift(lab, source.age)
-		return source.participant != lab.participant || !drift.isSteady() || drift.lastStep*float64(lab.current.touchedCount) > maxChanceSigns
+		isChance := c.isModelStill() || drift.isSteady() && drift.lastStep*float64(lab.current.touchedCount) <= maxChanceSigns
+		return source.participant != lab.participant || !isChance
 	}
 	changedBits := lab.current.computeDistance(earlier, 1) * float64(lab.current.touchedCount)
 	return repeatedBits >= minSignatureBits && changedBits > max(maxReplayDistance*float64(lab.current.touchedCount-repeatedBits), maxChanceSigns)
@@ -142,7 +150,7 @@ func (c *comparison) measureNearReplay(lab *change) float64 {
 			if participant == lab.participant {
 				// Any other near update is then an earlier one of its run, or another lab's copy of one.
 				drift := c.measureDrift(lab, age)
-				if isDrifting || drift.isSteady() && distance >= minResponseDistance {
+				if isDrifting || c.isModelStill() || drift.isSteady() && distance >= minResponseDistance {
 					return -1
 				}
 				// One step shows no drift yet.

@@ -67,11 +67,14 @@ func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
 	}
 	for participant := range j.Roster {
 		var histogram [256]uint32
-		var totalWeight int
+		var totalWeight, positiveWeight, maxWeight int
 		for _, index := range voters {
 			if score := j.trailers[index].GetScore(participant, kind); score != 0 && int(j.pieces[index].Participant) != participant {
 				histogram[score] += uint32(j.weights[index])
-				totalWeight += j.weights[index]
+				totalWeight, maxWeight = totalWeight+j.weights[index], max(maxWeight, j.weights[index])
+				if score > zeroScore {
+					positiveWeight += j.weights[index]
+				}
 			}
 		}
 		if totalWeight > j.faultyWeight && j.Roster[participant] > 0 {
@@ -81,7 +84,12 @@ func (j *stripeJob) combineScores(kind codec.ScoreKind) scoreBounds {
 			}
 			scores.low[participant] = selectScore(min(j.faultyWeight, totalWeight-1-j.faultyWeight))
 			scores.lowMedian[participant] = selectScore(min(totalWeight/2, totalWeight-1-j.faultyWeight))
-			scores.high[participant] = selectScore((totalWeight + j.faultyWeight) / 2)
+			highRank := (totalWeight + j.faultyWeight) / 2
+			scores.high[participant] = selectScore(highRank)
+			// One heavy scorer can be every bound, and its single measurement is often negative by chance. Most of the others can contradict it.
+			if maxWeight > highRank && 2*positiveWeight > totalWeight-maxWeight {
+				scores.high[participant] = max(scores.high[participant], zeroScore)
+			}
 			scores.median[participant] = selectScore(max(totalWeight/2, j.faultyWeight))
 		}
 	}

@@ -376,12 +376,8 @@ func TestFaultyLabsWithValuesNearZeroDoNotSetTheTypicalMagnitude(t *testing.T) {
 }
 
 // See journal/bugs/bug-heavy-lab-costs-light-labs-credit.md.
-func TestResponseThatOneHeavyLabMeasuresCostsNoCredit(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected no harm", checkResponseOfOneHeavyLab)
-}
-
 // Only lab 0 measures a negative response of the last lab.
-func checkResponseOfOneHeavyLab(t *testing.T) {
+func TestResponseThatOneHeavyLabMeasuresCostsNoCredit(t *testing.T) {
 	const labCount = 6
 	n, typical := newScoredNetwork(labCount, 640, 1), ratios{1, 1, 1, -0.4}
 	n.rules.Roster[0] = 10
@@ -411,4 +407,25 @@ func TestFlipThatAllLabsMeasureIsHarmfulBesideAHeavyLab(t *testing.T) {
 	if standing := n.standings.Get(labCount - 1); standing.Harm < 128 {
 		t.Errorf("the last lab has the standing %+v, expected a harm of at least 128", standing)
 	}
+}
+
+// See journal/bugs/bug-flips-vouch-beside-heavy-lab.md.
+func TestFlipsThatVouchForEachOtherAreHarmfulBesideAHeavyLab(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected a harm", func(t *testing.T) {
+		const labCount, flipperCount = 6, 4
+		n, typical := newScoredNetwork(labCount, 640, 1), ratios{1, 1, 1, -0.4}
+		n.rules.Roster[0] = 20
+		vectors := slices.Repeat([][]float32{generateValues(rand.New(rand.NewPCG(1, 2)), 640, 1e-3)}, labCount)
+		for range 6 {
+			n.runRound(vectors, func(lab int) []byte {
+				if lab >= labCount-flipperCount {
+					return buildScores(labCount, flipperCount, typical, typical)
+				}
+				return buildScores(labCount, flipperCount, typical, ratios{1, 1, -1, -0.4})
+			})
+		}
+		if standing := n.standings.Get(labCount - 1); standing.Harm < 128 {
+			t.Errorf("the last lab has the standing %+v, expected a harm of at least 128", standing)
+		}
+	})
 }

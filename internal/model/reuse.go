@@ -96,7 +96,7 @@ func (c *comparison) measureReuse(lab *change) float64 {
 	// The momentum of a lab with few steps lags behind the others, so it repeats up to the part that their updates have in common.
 	// Where their data differ, only its own persistence shows that part. It is at least the typical one, unlike that of a noisy replay.
 	common := max(c.typical.agreement, c.typical.response, min(lab.persistence, 2*lab.persistence-c.typical.persistence))
-	tolerance := max(reuseTolerance, chanceReuseBits/c.bitCount, common*common)
+	tolerance := max(reuseTolerance, chanceReuseBits/c.countOwnBits(lab), common*common)
 	reuse := lab.reuse
 	// A lab with a part that only the current model explains has trained. An earlier update that resembles its own may be a prediction of it.
 	if lab.freshness > max(c.typical.freshness/2, chanceFreshBits/c.bitCount) {

@@ -21,7 +21,7 @@ type signature struct {
 	isDense bool
 	// pieces is indexed by stripe.
 	pieces []pieceSignature
-	// squaredNorm is that of the whole update before the clipping, in any unit.
+	// squaredNorm is that of the whole update before the clipping, in the unit of getRootMeanSquare.
 	squaredNorm float64
 }
 
@@ -81,6 +81,8 @@ type Signatures struct {
 	majority *signature
 	// standings are those after the round.
 	standings certificate.Standings
+	// valueCount is the number of encoded values in an update.
+	valueCount int
 	signatureShape
 }
 
@@ -97,7 +99,7 @@ func (r Rules) ReadSignatures(aggregate io.ReaderAt) (Signatures, error) {
 		return Signatures{}, err
 	}
 	s := Signatures{roster: r.Roster, labs: make([]*signature, len(r.Roster))}
-	s.stripeCount = r.Layout.StripeCount
+	s.stripeCount, s.valueCount = r.Layout.StripeCount, r.Layout.GetTotalBlockCount()*codec.BlockSize
 	for _, contribution := range contributions {
 		s.labs[contribution.Participant] = new(signature)
 	}
@@ -172,6 +174,12 @@ func (s Signatures) computeMajority() *signature {
 	majority.touchedCount = countDifferences(majority.isTouched, make([]uint64, wordCount), math.MaxInt)
 	majority.isDense = majority.touchedCount == s.bitCount && s.bitCount > 0
 	return majority
+}
+
+// getRootMeanSquare returns that of the values of an update with the given signature.squaredNorm.
+func (s Signatures) getRootMeanSquare(squaredNorm float64) float64 {
+	const keyUnit = codec.Unit / 512 // A norm key has the bit length of 256 times the norm.
+	return keyUnit * math.Sqrt(squaredNorm/float64(s.valueCount))
 }
 
 func (s Signatures) getSignature(participant int) *signature {

@@ -1,4 +1,4 @@
-# Replayed rows, old replays and occasional oversized updates are paid
+# Replayed rows and old replays are paid
 
 Status: open
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A sign hash covers a whole stripe, whose blocks come from all rows. The history has 8 cycles. Two ordinary updates remove the harm of an oversized one, which is clipped anyway.
 
-**Attempts.** None yet. Honest labs repeat most rows of [a large vocabulary](bug-real-vocabulary-partial-replay.md) too.
+**Fixed part.** A second oversized update within 8 cycles now has the greatest anomaly, so the third lab is unpaid from its second one on. A single one stays free, because an honest loss spike looks the same. `TestOnlyASingleOversizedUpdateIsPaid` shows both.
 
-**Test.** `TestLazyForgeriesAreNotPaid`, which is expected to fail. `TestLabWhoseEarlierEpochIsReplayedIsPaid` has the old replay.
+**Attempts.** None for the replays. Honest labs repeat most rows of [a large vocabulary](bug-real-vocabulary-partial-replay.md) too.
+
+**Tests.** `TestReplayOfMostRowsIsNotPaid`, which is expected to fail. `TestLabWhoseEarlierEpochIsReplayedIsPaid` has the old replay.

@@ -10,8 +10,9 @@ Status: open
 
 **Fixed part.** The expected signal is proportional to a lab's touched values, and only a lab with under an eighth is exempt. The three labs earn 53 of 90, as with dense updates: the replay and the constant are paid again once the model has converged. With other blocks in each round they earn 39, and 56 in 0.5.0.
 
-**What remains.** With 90% of the blocks zero they earn 90 of 90, and 33 in 0.5.0, which counted untouched values as repeated and so did not pay honest sparse labs either. A lower limit was not tried: a light lab with rare rows has no measurable signal.
+**What remains.** With 90% of the blocks zero they earn 90 of 90, and 33 in 0.5.0, which counted untouched values as repeated and so did not pay honest sparse labs either.
+A limit of 3% took about half of the credit of noise in 5 or 10% of the blocks, and none of 36 honest sparse labs. It was not kept: the forger would move below it, and a lab that trains only rare rows would be taken for noise.
 
-**Cost.** A second tester's honest lab, which trained a third of the values on very noisy labels, was unpaid in 15 of 24 rounds, and in none with the limit of a half. The limit stays, because that takes unusual data, and the forgery none.
+**The fix had cost honest credit,** and was [narrowed](bug-sparse-noisy-lab-unpaid.md). The three labs keep the size of their first update while the honest ones shrink, so they now earn 79 of 90. Sparse noise of the honest size stays unpaid.
 
-**Tests.** `TestSparseForgeriesAreNotPaid`, whose case of 10% is expected to fail, as is `TestSparseLabWithNoisyLabelsIsPaid`.
+**Tests.** `TestSparseForgeriesAreNotPaid`, whose cases of 10% and of large noise are expected to fail.

@@ -72,19 +72,22 @@ func TestReplayThatFlipsMoreSignsInEachRoundIsNotPaid(t *testing.T) {
 
 func TestSparseForgeriesAreNotPaid(t *testing.T) {
 	const blockCount = replayParameterCount / codec.BlockSize
-	checkForgery := func(t *testing.T, touchedPercent int, source []float32) {
+	checkForgery := func(t *testing.T, touchedPercent int, deviation float64) {
 		checkLastLabIsUnpaid(t, func(round int) []float32 {
-			update := addVectors(source, generatePart(replayLabCount-1, round, 0.005))
+			update := generatePart(replayLabCount-1, round, deviation)
 			for _, block := range rand.New(rand.NewPCG(1, 2)).Perm(blockCount)[blockCount*touchedPercent/100:] {
 				clear(update[block*codec.BlockSize:][:codec.BlockSize])
 			}
 			return update
 		})
 	}
-	t.Run("noise in 45% of the blocks", func(t *testing.T) { checkForgery(t, 45, nil) })
-	t.Run("noise in 20% of the blocks", func(t *testing.T) { checkForgery(t, 20, nil) })
+	t.Run("noise in 45% of the blocks", func(t *testing.T) { checkForgery(t, 45, 0.005) })
+	t.Run("noise in 20% of the blocks", func(t *testing.T) { checkForgery(t, 20, 0.005) })
+	t.Run("large noise in 45% of the blocks", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) { checkForgery(t, 45, 0.1) })
+	})
 	t.Run("noise in 10% of the blocks", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) { checkForgery(t, 10, nil) })
+		knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) { checkForgery(t, 10, 0.005) })
 	})
 }
 
@@ -131,45 +134,74 @@ func TestLabWithASmallDataSetIsPaid(t *testing.T) {
 	})
 }
 
-func TestLazyForgeriesAreNotPaid(t *testing.T) {
-	const lab = replayLabCount - 1
-	for name, getForgery := range map[string]func(round int) []float32{
-		"three quarters of the rows are replayed": func(round int) []float32 {
-			const replayedCount = 3 * replayParameterCount / 4
+func TestReplayOfMostRowsIsNotPaid(t *testing.T) {
+	const lab, replayedCount = replayLabCount - 1, 3 * replayParameterCount / 4
+	knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) {
+		checkLastLabIsUnpaid(t, func(round int) []float32 {
 			return append(generateResponsiveUpdate(lab, 1)[:replayedCount], generateResponsiveUpdate(lab, round)[replayedCount:]...)
-		},
-		"every third update is oversized": func(round int) []float32 {
-			return scaleVector(generateResponsiveUpdate(lab, round), []float32{1000, 1, 1}[round%3])
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "the labs are paid in", func(t *testing.T) { checkLastLabIsUnpaid(t, getForgery) })
-		})
-	}
-}
-
-// The model moves so little that most of a lab's updates have exactly the signs of the previous one.
-func TestLabThatRepeatsItsBatchesIsPaidAtATinyRate(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected at least 97%", func(t *testing.T) {
-		teacher := generateVector(rand.New(rand.NewPCG(1, 2)), regressionInputCount*regressionOutputCount, 0.1)
-		r := startHonestRun(t, networkOptions{Weights: make([]float32, len(teacher)), LabCount: 7, Settings: map[string]any{"stripes": 4}})
-		checkHonestCredit(t, r, 20, func(lab, round int) []float32 {
-			return trainRegression(r.getLocalWeights(lab), teacher, rand.New(rand.NewPCG(uint64(lab), uint64(round*min(lab, 1)))), 1e-5)
 		})
 	})
 }
 
-// The last lab trains a third of the values, with the common response and ten times the noise. See journal/bugs/bug-sparse-forgery-paid.md.
-func TestSparseLabWithNoisyLabelsIsPaid(t *testing.T) {
+func TestOnlyASingleOversizedUpdateIsPaid(t *testing.T) {
+	checkLastLabIsUnpaid(t, func(round int) []float32 {
+		return scaleVector(generateResponsiveUpdate(replayLabCount-1, round), []float32{1000, 1, 1}[round%3])
+	})
+	checkHonestCredit(t, startReplayRun(t), 14, func(lab, round int) []float32 {
+		if lab == 0 && round%(model.HistoryCycles+1) == 3 {
+			return scaleVector(generateResponsiveUpdate(lab, round), 1000)
+		}
+		return generateResponsiveUpdate(lab, round)
+	})
+}
+
+// startFixedOrderRun returns a run of a linear model, and its labs' updates. Lab 0 takes the same batch in every round.
+func startFixedOrderRun(t *testing.T, rate float64) (*run, func(lab, round int) []float32) {
+	teacher := generateVector(rand.New(rand.NewPCG(1, 2)), regressionInputCount*regressionOutputCount, 0.1)
+	r := startHonestRun(t, networkOptions{Weights: make([]float32, len(teacher)), LabCount: 7, Settings: map[string]any{"stripes": 4}})
+	return r, func(lab, round int) []float32 {
+		return trainRegression(r.getLocalWeights(lab), teacher, rand.New(rand.NewPCG(uint64(lab), uint64(round*min(lab, 1)))), rate)
+	}
+}
+
+// The model moves so little that most of a lab's updates have exactly the bytes of an earlier one.
+func TestLabThatRepeatsItsBatchesIsPaidAtATinyRate(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected at least 97%", func(t *testing.T) {
-		checkHonestCredit(t, startReplayRun(t), 24, func(lab, round int) []float32 {
-			if lab < replayLabCount-1 {
-				return generateResponsiveUpdate(lab, round)
+		r, getUpdate := startFixedOrderRun(t, 1e-5)
+		checkHonestCredit(t, r, 20, getUpdate)
+	})
+}
+
+// Many of the lab's updates have other bytes, but exactly the signs of an earlier one.
+func TestAcceptedUpdatesOfAFixedBatchOrderArePaidAtTinyRates(t *testing.T) {
+	for _, rate := range []float64{1e-5, 3e-5, 1e-4, 3e-4} {
+		r, getUpdate := startFixedOrderRun(t, rate)
+		for round := 1; round <= 20; round++ {
+			updates := make([][]float32, r.options.LabCount)
+			for lab := range updates {
+				updates[lab] = getUpdate(lab, round)
 			}
-			update := addVectors(generatePart(lab, round, 0.1), generatePart(replayLabCount, round, 0.006))
-			clear(update[replayParameterCount/3:])
-			return update
-		})
+			outcomes, err := r.runRound(t.Context(), updates)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if outcomes[0].Accepted && !outcomes[0].Paid {
+				t.Errorf("rate %v: the update of round %d is accepted and unpaid", rate, round)
+				break
+			}
+		}
+	}
+}
+
+// The last lab trains a third of the values, with the common response and ten times the noise. See journal/bugs/bug-sparse-noisy-lab-unpaid.md.
+func TestSparseLabWithNoisyLabelsIsPaid(t *testing.T) {
+	checkHonestCredit(t, startReplayRun(t), 24, func(lab, round int) []float32 {
+		if lab < replayLabCount-1 {
+			return generateResponsiveUpdate(lab, round)
+		}
+		update := addVectors(generatePart(lab, round, 0.1), generatePart(replayLabCount, round, 0.006))
+		clear(update[replayParameterCount/3:])
+		return update
 	})
 }
 
@@ -194,4 +226,31 @@ func TestNoisyCopyOfALabWithAFixedBatchOrderIsNotPaid(t *testing.T) {
 			t.Errorf("the copier is paid in %d of 14 rounds", paidCounts[copier])
 		}
 	})
+}
+
+// The victim repeats its batches every 4 rounds, with fresh noise such as that of dropout. Lab 0 publishes the mean of its earlier epochs, to which
+// it is nearer than to its own updates, as a noisy copy would be. See journal/bugs/bug-copy-of-fixed-order-paid.md.
+func TestLabWhoseEarlierEpochsAreAveragedIsPaid(t *testing.T) {
+	const attacker, victim, epochLength, roundCount = 0, 1, 4, 32
+	var victimUpdates [][]float32
+	response := generatePart(replayLabCount, 0, 0.005)
+	paidCounts := countPaidRounds(t, startReplayRun(t), 1, roundCount, func(lab, round int) []float32 {
+		if lab == attacker {
+			if response = addVectors(response, generatePart(replayLabCount, round, 0.0003)); round > 2*epochLength {
+				var epochs [][]float32
+				for index := round - 1 - epochLength; index >= 0; index -= epochLength {
+					epochs = append(epochs, victimUpdates[index])
+				}
+				return scaleVector(addVectors(epochs...), 1/float32(len(epochs)))
+			}
+		}
+		if lab != victim {
+			return addVectors(response, generatePart(lab, round, 0.01))
+		}
+		victimUpdates = append(victimUpdates, addVectors(response, generatePart(lab, round%epochLength, 0.01), generatePart(replayLabCount+1, round, 0.003)))
+		return victimUpdates[round-1]
+	})
+	if paidCounts[victim] != roundCount {
+		t.Errorf("the victim is paid in %d of %d rounds", paidCounts[victim], roundCount)
+	}
 }

@@ -119,6 +119,25 @@ func (r Round) computeFactors(stripe int) map[int]int64 {
 	return factors
 }
 
+// isHeavyScorerContradicted reports whether one scorer of a member exceeds the high rank, and most of the others give a positive score.
+func (r Round) isHeavyScorerContradicted(stripe, kind, participant int) bool {
+	scores := map[int]int64{}
+	for update := range r.Updates {
+		if score := r.getTrailer(update, stripe)[4*participant+kind]; score != 0 && r.Updates[update].Participant != participant {
+			scores[r.Updates[update].Participant] = int64(score)
+		}
+	}
+	totalWeight := int64(len(repeatByWeight(scores, r.Weights)))
+	for scorer := range scores {
+		if int64(r.Weights[scorer]) > getHighRank(totalWeight, r.getFaultyWeight()) {
+			delete(scores, scorer)
+			others := repeatByWeight(scores, r.Weights)
+			return len(others) > 0 && others[(len(others)-1)/2] > 128
+		}
+	}
+	return false
+}
+
 // computeExcesses returns each member's excess for one kind of score, and the typical low score.
 func (r Round) computeExcesses(stripe, kind int) (excesses []int64, lowTypical int64) {
 	highs, medians := decodeScores(r.combineScores(stripe, kind, getHighRank)), decodeScores(r.combineScores(stripe, kind, getMedianRank))
@@ -128,6 +147,9 @@ func (r Round) computeExcesses(stripe, kind int) (excesses []int64, lowTypical i
 	for participant := range r.Weights {
 		var highShortfall, medianShortfall int64
 		if high, isScored := highs[participant]; isScored {
+			if r.isHeavyScorerContradicted(stripe, kind, participant) {
+				high = max(high, 0)
+			}
 			highShortfall, medianShortfall = min(lowTypical, 0)-high, min(medianTypical, 0)-medians[participant]
 		}
 		excess := min(highShortfall-128+96*min(max(lowTypical, 0), 256)/256, 256)
