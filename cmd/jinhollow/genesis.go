@@ -232,7 +232,7 @@ func printGenesis(output outputFlags, config *genesis.Config) error {
 		fmt.Fprintf(os.Stderr, "warning: a fragment has over %d parameters at any fragment_count, because a tensor is cut only along its first dimension\n", maxChosenFragmentParameters)
 	}
 	if needs.aggregateTime > timing.FinalityBound {
-		fmt.Fprintf(os.Stderr, "warning: the full nodes' declared capacities need %s to send the light nodes a round's aggregate, so models will be late at any round_period\n", needs.aggregateTime)
+		fmt.Fprintf(os.Stderr, "warning: while a third of the full nodes fail, the others' declared capacities need %s to send the light nodes a round's aggregate, so models will be late at any round_period\n", needs.aggregateTime)
 	}
 	return output.printResult(api.DescribeNetwork(config), text.String()+formatMembers(config.Members, ""))
 }

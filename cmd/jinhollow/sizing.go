@@ -12,6 +12,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 // journal/large-models.md has the measurements behind these.
@@ -22,7 +25,6 @@ const (
 	trainerBytesPerParameter, trainerBytesPerFragmentParameter = 2, 4
 	// processingTimePerParameter covers the upload to the node, the aggregation, the step and the download from the node.
 	processingTimePerParameter = 40 * time.Nanosecond
-	linkUtilization            = 0.75
 	// maxSyncShare is the share of a period that remains after the earliest time at which a trainer is told to publish.
 	maxSyncShare = 0.5
 )
@@ -37,11 +39,13 @@ type sizing struct {
 	roundBytes float64
 	// updateBytes and aggregateBytes are what a light node sends and receives per round.
 	updateBytes, aggregateBytes float64
-	// linkMbit suffices for the configured period, and minPeriod for the declared capacities.
+	// linkMbit suffices for the configured period at the median full node, and minPeriod for the declared capacities.
 	linkMbit  float64
 	minPeriod time.Duration
-	// aggregateTime is what the declared capacities need to send every light node the aggregate.
+	// aggregateTime is what the declared capacities need to send every node the aggregate.
 	aggregateTime time.Duration
+	// needsSparePieces says that full nodes receive most of roundBytes in every round after the warm-up, and not only after failures.
+	needsSparePieces bool
 	// hasOversizedRow says that no fragment_count keeps the fragments below maxChosenFragmentParameters.
 	hasOversizedRow bool
 }
@@ -52,6 +56,7 @@ func estimateSizing(config *genesis.Config) sizing {
 	later := estimateRingSizing(config, availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 2 + config.Settings.HolderWarmupRounds}))
 	needs.fullDiskBytes, needs.roundBytes = max(needs.fullDiskBytes, later.fullDiskBytes), max(needs.roundBytes, later.roundBytes)
 	needs.linkMbit, needs.minPeriod = max(needs.linkMbit, later.linkMbit), max(needs.minPeriod, later.minPeriod)
+	needs.needsSparePieces = later.needsSparePieces
 	needs.hasOversizedRow = slices.ContainsFunc(config.Model.Tensors, func(tensor genesis.Tensor) bool {
 		return tensor.ElementCount() > max(tensor.RowCount(), 1)*maxChosenFragmentParameters
 	})
@@ -76,17 +81,19 @@ func estimateRingSizing(config *genesis.Config, layout *availability.Layout) siz
 	updateBytes := float64(availability.GetCodecLayout(config, round).GetUpdateSize())
 	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
 	aggregateBytes := float64(modelstore.GetAggregateSize(config, round))
-	minCapacity, maxCapacity, totalCapacity := math.Inf(1), 0.0, 0.0
+	var capacities []float64
 	for _, participant := range config.FullNodes {
-		totalCapacity += config.CapacityMbit(participant)
-		minCapacity, maxCapacity = min(minCapacity, config.CapacityMbit(participant)), max(maxCapacity, config.CapacityMbit(participant))
+		capacities = append(capacities, config.CapacityMbit(participant))
 	}
-	payloadBytes := stripeBytes * min(layout.GetFaultyLoad()*maxCapacity, float64(layout.GetStripeCount()))
+	slices.Sort(capacities)
+	minCapacity, medianCapacity := capacities[0], capacities[len(capacities)/2]
+	payloadBytes := stripeBytes * layout.GetMaxFaultyStripes()
+	medianBytes := min(stripeBytes*layout.GetFaultyLoad()*medianCapacity, payloadBytes) + aggregateBytes
 	// A light node that declares its capacity is taken to upload at that rate too.
 	for _, member := range config.Members {
 		minCapacity = min(minCapacity, cmp.Or(member.CapacityMbit, minCapacity))
 	}
-	transferSeconds := (max(stripeBytes*layout.GetFaultyLoad(), updateBytes/minCapacity) + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
+	transferSeconds := (max(stripeBytes*layout.GetFaultyLoad(), updateBytes/minCapacity) + aggregateBytes/minCapacity) * 8 / 1e6 / timing.ReliableLinkShare
 	processingSeconds := parameterCount * processingTimePerParameter.Seconds()
 	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
 	var writtenBytesPerSecond float64
@@ -101,17 +108,22 @@ func estimateRingSizing(config *genesis.Config, layout *availability.Layout) siz
 		lightDiskBytes:        float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
 		roundBytes:            payloadBytes + aggregateBytes,
 		updateBytes:           updateBytes, aggregateBytes: aggregateBytes,
-		linkMbit:      (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),
-		aggregateTime: time.Duration(math.Ceil(aggregateBytes*float64(len(config.Members)-len(config.FullNodes))*8/1e6/totalCapacity)) * time.Second,
-		minPeriod:     time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
+		linkMbit:         medianBytes * 8 / 1e6 / timing.ReliableLinkShare / max(availableSeconds, 0),
+		aggregateTime:    time.Duration(math.Ceil(timing.New(config).AggregateTime.Seconds()*timing.ReliableLinkShare)) * time.Second,
+		needsSparePieces: dispersal.NeedsSparePieces(dispersal.RoundOptions{Config: config, Round: round, Layout: layout, Geometry: update.NewGeometry(availability.GetCodecLayout(config, round))}),
+		minPeriod:        time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
 	}
 }
 
 func (s sizing) String() string {
 	formatBytes := func(count float64) string { return fmt.Sprintf("%.1f GB", math.Ceil(count/1e8)/10) }
-	link := fmt.Sprintf("%.0f Mbit/s each way per full node at this period", math.Ceil(s.linkMbit))
+	link := fmt.Sprintf("%.0f Mbit/s each way at the median full node at this period", math.Ceil(s.linkMbit))
 	if math.IsInf(s.linkMbit, 1) {
 		link = "no rate suffices at this period"
+	}
+	occasion := "while full nodes fail"
+	if s.needsSparePieces {
+		occasion = "in every round, because substitutes would be too slow"
 	}
 	var diskRate string
 	if s.writtenBytesPerSecond > 0 {
@@ -119,7 +131,7 @@ func (s sizing) String() string {
 	}
 	return fmt.Sprintf("needs memory: %s per node; a float32 trainer adds %s of host memory, divided among its sharding ranks\n", formatBytes(s.nodeMemoryBytes), formatBytes(s.trainerMemoryBytes)) +
 		fmt.Sprintf("needs disk:   %s per full node and %s per light node, with the default retention%s\n", formatBytes(s.fullDiskBytes), formatBytes(s.lightDiskBytes), diskRate) +
-		fmt.Sprintf("needs link:   %s, for up to %s per round; a light node sends %.0f MB and receives %.0f MB\n",
-			link, formatBytes(s.roundBytes), math.Ceil(s.updateBytes/1e6), math.Ceil(s.aggregateBytes/1e6)) +
+		fmt.Sprintf("needs link:   %s; the busiest receives up to %s %s; a light node sends %.0f MB and receives %.0f MB\n",
+			link, formatBytes(s.roundBytes), occasion, math.Ceil(s.updateBytes/1e6), math.Ceil(s.aggregateBytes/1e6)) +
 		fmt.Sprintf("needs period: at least %s at the declared capacities, which allows for a third of the full nodes failing\n", s.minPeriod)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -20,9 +21,9 @@ func TestSizingFollowsTheModelAndTheLinks(t *testing.T) {
 	if small := estimate(40e6, 1000); small.linkMbit > 1500 || small.minPeriod.Minutes() > 3 || small.fullDiskBytes > 25e9 {
 		t.Errorf("40M parameters need more than docs/operating.md says: %v", small)
 	}
-	// 555 aggregates of about 21 MB are 93 Gbit.
-	if seconds := estimate(40e6, 20).aggregateTime.Seconds(); seconds < 95 || seconds > 115 {
-		t.Errorf("45 full nodes with 20 Mbit/s need %.0f s for the aggregates, expected about 103 s", seconds)
+	// 586 aggregates of 20 MB are 94 Gbit.
+	if seconds := estimate(40e6, 20).aggregateTime.Seconds(); seconds < 145 || seconds > 160 {
+		t.Errorf("31 of 45 full nodes with 20 Mbit/s need %.0f s for the aggregates, expected about 151 s", seconds)
 	}
 	slow, fast := estimate(8e9, 1000), estimate(8e9, 10_000)
 	if slow.minPeriod < 5*fast.minPeriod || fast.minPeriod.Seconds() < fast.roundBytes*8/1e10 || !math.IsInf(fast.linkMbit, 1) || fast.fullDiskBytes < 10*64e9 {
@@ -55,5 +56,23 @@ func TestSizingCoversTheDrawnRing(t *testing.T) {
 	}
 	if usual, drawn := estimate(48), estimate(0); usual.minPeriod < drawn.minPeriod || usual.linkMbit < drawn.linkMbit {
 		t.Errorf("the network needs\n%vexpected at least as much as after the warm-up:\n%v", usual, drawn)
+	}
+}
+
+func TestSizingOfUnevenCapacitiesFollowsThePlan(t *testing.T) {
+	estimate := func(linkMbit float64) sizing {
+		return estimateSizing(testnetwork.New(600, 600, func(file *genesis.File) {
+			file.Model.Tensors, file.Settings.HolderWarmupRounds = []genesis.Tensor{{Name: "weight", Shape: []int{40e6}}}, 0
+			for index := range file.Members {
+				file.Members[index].CapacityMbit = linkMbit * []float64{0.6, 0.8, 1, 1, 1.3, 3}[index%6]
+			}
+		}).Config)
+	}
+	// All updates are 9.5 GB, and the plan gives the fastest nodes about 3.5 GB of them.
+	if needs := estimate(1000); needs.roundBytes < 3e9 || needs.roundBytes > 4.5e9 || needs.linkMbit > 1000 || needs.needsSparePieces {
+		t.Errorf("the network needs\n%vexpected 3 to 4.5 GB under faults, and at most the declared rate", needs)
+	}
+	if needs := estimate(400); !strings.Contains(needs.String(), "in every round") {
+		t.Errorf("the network needs\n%vexpected a notice of the spare pieces", needs)
 	}
 }

@@ -194,6 +194,19 @@ func (l *Layout) GetFaultyLoad() float64 { return l.faultyLoad }
 // GetBalancedLoad is GetFaultyLoad for substitutes of any rank.
 func (l *Layout) GetBalancedLoad() float64 { return l.balancedLoad }
 
+// GetMaxFaultyStripes returns about the most stripes that any creator holds if f fail. The depth bounds those of a fast one.
+func (l *Layout) GetMaxFaultyStripes() (count float64) {
+	depth := l.GetFaultyDepth()
+	if l.isDrawn {
+		// FindHolders moves stripes to higher ranks.
+		depth += depth / 4
+	}
+	for creator, capacity := range l.capacities {
+		count = max(count, min(l.faultyLoad*capacity, float64(l.GetActiveStripes(genesis.Creator(creator), depth).Count())))
+	}
+	return count
+}
+
 // GetFaultyDepth returns the depth that a stripe needs if f creators fail. On a fixed ring those may be adjacent.
 // On a drawn ring the result allows for two standard deviations above their expected number among a stripe's holders.
 func (l *Layout) GetFaultyDepth() int {

@@ -72,11 +72,16 @@ func (m *Machine) SetMeasurements(measurements Measurements) {
 	m.measurements, m.saved, m.restoredTransferTime = measurements, measurements, measurements.TransferTime
 }
 
+// newUnopenedState returns the part of a roundState on which the estimates of the declared capacities rest.
+func newUnopenedState(options RoundOptions) *roundState {
+	return &roundState{
+		RoundOptions: options, timing: options.Tuning.GetSchedule(options.Config, options.PeriodState), labCount: len(listUpdateOrder(options.Config, options.Round)),
+	}
+}
+
 // EstimatePublishLead is Round.GetPublishLead for a round that is not open yet. It assumes the declared link rate.
 func EstimatePublishLead(options RoundOptions, measurements Measurements) time.Duration {
-	a := advisor{roundState: &roundState{
-		RoundOptions: options, timing: options.Tuning.GetSchedule(options.Config, options.PeriodState), labCount: len(listUpdateOrder(options.Config, options.Round)),
-	}}
+	a := advisor{roundState: newUnopenedState(options)}
 	a.creator, _ = a.Config.CreatorIndex(a.Self)
 	a.applyLinkRate(0)
 	a.transferLead = a.computeTransferLead()

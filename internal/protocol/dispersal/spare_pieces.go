@@ -14,6 +14,9 @@ func (r *roundState) needsSparePieces() bool {
 	return r.Layout.GetBalancedLoad() > r.Layout.GetPrimaryLoad()+r.getDeferrableLoad()
 }
 
+// NeedsSparePieces reports whether the full nodes of a round fetch pieces for which they are needed only if other holders fail.
+func NeedsSparePieces(options RoundOptions) bool { return newUnopenedState(options).needsSparePieces() }
+
 // planSpareChunks selects the stripes for which the node may be a substitute, except as many as it can defer. Those of lowest rank are
 // the most likely to be needed (journal/exempt-substitutes.md).
 func (h *holders) planSpareChunks() {
