@@ -104,6 +104,8 @@ type downloader struct {
 	order               []*download
 	flow, retrievalFlow *flowControl
 	lightLoad           lightLoad
+	// queueTime is that of lightLoad, up to BlobCallTimeout.
+	queueTime time.Duration
 	// receivedAt is when the last chunk arrived, and retrievedAt when the last one of a retrieval did.
 	receivedAt, retrievedAt time.Duration
 	// behindSince is when the first chunk arrived since the node last lacked at most the newest certified model.
@@ -279,7 +281,8 @@ func (m *Machine) requestChunks(d *download) {
 		}
 		m.requestChunk(d, chunk, peer, flow)
 	}
-	if !d.isHeld() && m.checkOrArmTimer(max(d.requestedAt+flow.GetHedgeDelay(), m.downloader.receivedAt+m.timing.BatchDelay)) {
+	hedgeDelay := max(flow.GetHedgeDelay(), m.downloader.queueTime)
+	if !d.isHeld() && m.checkOrArmTimer(max(d.requestedAt+hedgeDelay, m.downloader.receivedAt+m.timing.BatchDelay)) {
 		m.hedgeRequests(d, flow)
 	}
 }

@@ -150,7 +150,8 @@ func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config, other
 		m.downloader.flow = m.newFlowControl(len(config.FullNodes), getWindowUnit(config))
 	}
 	m.peerConfig, m.isFull, m.downloader.lightLoad = config, isMember && config.IsFull(self), newLightLoad(config)
-	m.downloader.flow.SetMinTimeout(min(max(m.downloader.lightLoad.estimateQueueTime(), m.timing.RequestTimeout), m.timing.CallTimeout))
+	m.downloader.queueTime = min(m.downloader.lightLoad.estimateQueueTime(), m.timing.BlobCallTimeout)
+	m.downloader.flow.SetMinTimeout(max(m.downloader.queueTime, m.timing.RequestTimeout))
 	sources := slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.FullNodes, otherSources))))
 	others := slices.DeleteFunc(sources, func(peer genesis.Participant) bool { return isMember && peer == self })
 	m.downloader.rotation, m.downloader.extraPeers = fetch.NewRotation(others, m.options.Random), nil
