@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -65,33 +64,22 @@ func TestModelIsTimelyInDeliverySeed45(t *testing.T) {
 	}
 }
 
-// See journal/bugs/bug-late-holder-failure-exceeds-grace.md.
-func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
+// requireDeliverySeeds runs seeds of journal/bugs/bug-late-holder-failure-exceeds-grace.md.
+func requireDeliverySeeds(t *testing.T, seeds ...uint64) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
 	t.Parallel()
-	for _, seed := range []uint64{48000022, 48000077} {
+	for _, seed := range seeds {
 		if _, err := drawDeliveryScenario(seed).check(t.Context(), nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
 
-// expectDeliveryFailure runs a seed of journal/bugs/bug-late-holder-failure-exceeds-grace.md.
-func expectDeliveryFailure(t *testing.T, seed uint64, failurePattern string) {
-	if testing.Short() {
-		t.Skip("slow test")
-	}
-	t.Parallel()
-	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) {
-		if _, err := drawDeliveryScenario(seed).check(t.Context(), nil); err != nil {
-			t.Error(err)
-		}
-	})
+func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
+	requireDeliverySeeds(t, 48000022, 48000077)
 }
 
-// The full nodes' uplinks carry one aggregate per light node in 38 s.
-func TestModelIsTimelyAboveTheUplinkFloor(t *testing.T) {
-	expectDeliveryFailure(t, 48000069, `held no model 1m0s after the deadline`)
-}
+// The full nodes' uplinks carry one aggregate per light node in 38 s, and in 42 s.
+func TestModelIsTimelyAboveTheUplinkFloor(t *testing.T) { requireDeliverySeeds(t, 48000069, 48000033) }
