@@ -40,17 +40,16 @@ var errReadableAgain = errors.New("segments that were unreadable when the round 
 type chunkFile struct {
 	store.File
 	slotBytes int
-	// slotCount counts the allocated slots, and writeCount the completed writes.
+	// slotCount counts the written slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
 	// isSyncScheduled says that a timer of writeBehind has yet to read writeCount.
 	isSyncScheduled atomic.Bool
 	// unreadableOffsets holds the slots that recoverSegments could not read.
 	unreadableOffsets []int64
 
-	// allocationLock keeps Reserve from overwriting a slot that is being allocated, and guards unwrittenSlots.
-	allocationLock chan struct{}
-	unwrittenSlots []int64 // The first slot of each write that has not succeeded, in ascending order.
-	reservedCount  int64
+	// writeLock is held during each write. The kernel serializes them too, but with a thread for each that spins.
+	writeLock     chan struct{}
+	reservedCount int64
 
 	// syncLock guards the following fields. It is a channel, so that waiting for it lets virtual time pass in tests.
 	syncLock    chan struct{}
@@ -65,12 +64,7 @@ func (r *Round) syncWrites(writeCount int64) error {
 	defer func() { <-f.syncLock }()
 	if f.syncError == nil && f.syncedCount < writeCount {
 		f.syncedCount = f.writeCount.Load()
-		f.allocationLock <- struct{}{}
 		writtenSlotCount := f.slotCount.Load()
-		if len(f.unwrittenSlots) > 0 {
-			writtenSlotCount = f.unwrittenSlots[0]
-		}
-		<-f.allocationLock
 		if f.syncError = f.Sync(); f.syncError == nil {
 			f.syncError = r.writeWatermark(writtenSlotCount)
 		}
@@ -130,7 +124,7 @@ func (r *Round) openFile() error {
 	}
 	r.file = &chunkFile{
 		File: file, slotBytes: r.GetFrameHeaderBytes() + r.SegmentBytes,
-		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
+		writeLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
 	}
 	if !isNew {
 		err = r.recoverSegments()
@@ -228,14 +222,21 @@ func (f *chunkFile) getBatchSize() int {
 	return min(max(maxBatchBytes/f.slotBytes, 1), maxFramesPerMessage)
 }
 
+// appendSlots writes data to the next count slots, and returns the offset of the first.
+func (f *chunkFile) appendSlots(data []byte, count int) (offset int64, err error) {
+	f.writeLock <- struct{}{}
+	defer func() { <-f.writeLock }()
+	offset = f.slotCount.Load() * int64(f.slotBytes)
+	if _, err = f.WriteAt(data, offset); err == nil {
+		f.slotCount.Add(int64(count))
+		f.writeCount.Add(1)
+	}
+	return offset, err
+}
+
 // storeFrames writes verified frames to consecutive slots, with one write.
 func (r *Round) storeFrames(frames []update.Frame, roots []signing.Hash) error {
 	slotBytes := r.file.slotBytes
-	r.file.allocationLock <- struct{}{}
-	firstSlot := r.file.slotCount.Add(int64(len(frames))) - int64(len(frames))
-	r.file.unwrittenSlots = append(r.file.unwrittenSlots, firstSlot)
-	<-r.file.allocationLock
-	offset := firstSlot * int64(slotBytes)
 	data := []byte(frames[0])
 	if len(frames) > 1 {
 		buffer := getScratch(len(frames) * slotBytes)
@@ -246,13 +247,10 @@ func (r *Round) storeFrames(frames []update.Frame, roots []signing.Hash) error {
 			clear(slot[copy(slot, frame):])
 		}
 	}
-	if _, err := r.file.WriteAt(data, offset); err != nil {
+	offset, err := r.file.appendSlots(data, len(frames))
+	if err != nil {
 		return r.reportFailure(err)
 	}
-	r.file.allocationLock <- struct{}{}
-	r.file.unwrittenSlots = slices.DeleteFunc(r.file.unwrittenSlots, func(slot int64) bool { return slot == firstSlot })
-	<-r.file.allocationLock
-	r.file.writeCount.Add(1)
 	for index, frame := range frames {
 		r.indexFrame(frame, roots[index], offset+int64(index*slotBytes))
 	}

@@ -31,8 +31,8 @@ func (r *Round) Reserve(segmentCount int) {
 
 // writeIfUnused reports whether it wrote data. An error is no disk failure, because the round may need less space.
 func (f *chunkFile) writeIfUnused(data []byte, offset int64) bool {
-	f.allocationLock <- struct{}{}
-	defer func() { <-f.allocationLock }()
+	f.writeLock <- struct{}{}
+	defer func() { <-f.writeLock }()
 	if f.slotCount.Load() > 0 {
 		return false
 	}
