@@ -17,10 +17,9 @@ type auditBatches struct {
 	downloads  *downloads
 	deliveries *deliveryMonitor
 
-	// hasUnflushedAudits says that a piece was audited since the last Jobs.FlushVerdicts.
-	hasUnflushedAudits bool
-	// flushedChunks are those of the stripes that have been complete at a Jobs.FlushVerdicts.
-	flushedChunks update.ChunkSet
+	// unflushedChunks are those of which a piece was audited since the last Jobs.FlushVerdicts, and flushedChunks those of the stripes
+	// that have had one of their own.
+	unflushedChunks, flushedChunks update.ChunkSet
 	// latency is the longest time for which an update has had a submitted piece that was unaudited.
 	latency time.Duration
 }
@@ -63,26 +62,32 @@ func (a *auditBatches) isFetchable(participant genesis.Participant) bool {
 	return a.entries[participant].state == stateRevealed && (missing == 0 || a.removeOffered(participant, missing) != missing)
 }
 
-// flushVerdictsIfComplete ends the batch of verdicts when a further stripe is audited for every awaited update. Once all active ones are,
-// each further piece ends it too, unless the node is overloaded. See journal/fetch-rule.md.
+// flushVerdictsIfComplete ends the batch of verdicts when the active stripes, or a reserve one, are audited for every awaited update, and
+// then at each further required piece. An overloaded node, whose batches take seconds, ends one per stripe instead. See journal/fetch-rule.md.
 func (a *auditBatches) flushVerdictsIfComplete(now time.Duration) {
-	if !a.hasUnflushedAudits {
+	if a.unflushedChunks == 0 {
 		return
 	}
 	isComplete := func(chunks update.ChunkSet) bool {
 		count, isDelayed := a.countUnaudited(chunks, func(participant genesis.Participant) bool { return a.delaysVerdicts(now, participant) })
 		return !isDelayed && a.isMinority(count)
 	}
-	for stripe := range a.getWholeStripes((a.holders.activeChunks | a.reserves.chunks) &^ a.flushedChunks).All() {
+	isOverloaded, flushesEach := timing.IsOverloaded(a.Consensus.GetLag()), a.reserves.chunks
+	if isOverloaded {
+		flushesEach |= a.holders.activeChunks
+	}
+	for stripe := range a.getWholeStripes(flushesEach &^ a.flushedChunks).All() {
 		if chunks := a.Geometry.GetPieceChunks(stripe); isComplete(chunks) {
 			a.flushedChunks, a.ready.FlushVerdicts = a.flushedChunks|chunks, true
 		}
 	}
 	if isComplete(a.holders.activeChunks &^ a.holders.deferredChunks) {
 		a.holders.hasActivePieces = true
-		a.ready.FlushVerdicts = a.ready.FlushVerdicts || !timing.IsOverloaded(a.Consensus.GetLag())
+		a.ready.FlushVerdicts = a.ready.FlushVerdicts || !isOverloaded && a.unflushedChunks&^a.reserves.chunks != 0
 	}
-	a.hasUnflushedAudits = !a.ready.FlushVerdicts
+	if a.ready.FlushVerdicts {
+		a.unflushedChunks = 0
+	}
 }
 
 func (a *auditBatches) reportAuditLoad(now time.Duration) {

@@ -323,20 +323,19 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	}
 }
 
-func TestEachCompleteStripeEndsTheBatchOfVerdicts(t *testing.T) {
-	f, peer := newHolder(t)
-	labs := f.listLightLabs(2)
-	f.holders.activeChunks |= 1 << 9
-	f.dag.endorsedStripes = f.Layout.GetStripes()
-	f.closeRound(labs...)
-	f.announce(peer, allChunks, labs[0])
-	if f.advance(500*millisecond, peer); f.verdictFlushCount != 0 {
-		t.Fatal("the batch ends although no stripe is complete")
-	}
-	for index, chunks := range []update.ChunkSet{1 << 15, 0x7c00, 1 << 9} {
-		f.storeChunks(chunks, labs[1])
-		if f.advance(300*millisecond, peer); f.verdictFlushCount != index+1 {
-			t.Fatalf("after chunks %#x the batch has ended %d times, expected %d", chunks, f.verdictFlushCount, index+1)
+func TestLastActivePieceEndsTheBatchOfVerdictsAndUnderOverloadEachStripe(t *testing.T) {
+	for lag, expectedCounts := range map[time.Duration][]int{0: {0, 0, 0, 1}, 11 * millisecond: {0, 1, 2, 3}} {
+		f, _ := newHolder(t)
+		labs := f.listLightLabs(2)
+		f.holders.activeChunks |= 1 << 9
+		f.dag.endorsedStripes, f.dag.lag = f.Layout.GetStripes(), lag
+		f.closeRound(labs...)
+		f.storeChunks(primaryChunks|1<<9, labs[0])
+		for index, chunks := range []update.ChunkSet{0, 1 << 15, 0x7c00, 1 << 9} {
+			f.storeChunks(chunks, labs[1])
+			if f.advance(200 * millisecond); f.verdictFlushCount != expectedCounts[index] {
+				t.Fatalf("lag %v: after chunks %#x the batch has ended %d times, expected %d", lag, chunks, f.verdictFlushCount, expectedCounts[index])
+			}
 		}
 	}
 }

@@ -44,8 +44,8 @@ func TestLateHolderIsReplacedByAWholeStripe(t *testing.T) {
 			t.Fatalf("chunks %#x of lab %d are audited, expected also stripe 9", audited, lab)
 		}
 	}
-	if !f.audits.flushedChunks.Contains(9) {
-		t.Error("the verdicts on the reserve stripe wait for their batch")
+	if expected := 1 + f.audits.flushedChunks.Count(); !f.audits.flushedChunks.Contains(9) || f.verdictFlushCount > expected {
+		t.Errorf("%d flushes for chunks %#x, expected one for the active stripes and at most one for each reserve", f.verdictFlushCount, f.audits.flushedChunks)
 	}
 }
 

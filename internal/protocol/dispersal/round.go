@@ -267,7 +267,7 @@ func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, 
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
-	r.audits.hasUnflushedAudits = r.audits.hasUnflushedAudits || r.getChunks(stripes)&(r.holders.activeChunks|r.reserves.chunks|e.declined|e.substituted) != 0
+	r.audits.unflushedChunks |= r.getChunks(stripes) & (r.holders.activeChunks | r.reserves.chunks | e.declined | e.substituted)
 	r.scheduleStep(now)
 }
 
