@@ -4,7 +4,7 @@
 and stalled now, blocked them. A stripe has exactly the threshold of holders, and substitutes started one `HolderTimeout` later.
 
 **Change.** A holder guesses the table, and computes and attests each stripe as soon as it has all its pieces. The attestation travels with its last endorsements.
-An attestation states only that a set of updates gives a root, so a wrong guess costs CPU time and nothing else. Three guesses are allowed.
+An attestation states only that a set of updates gives a root, so a wrong guess costs CPU time and nothing else.
 
 Simulated, with `scenarios/scale/201-stalling-hosts.toml`. Cells are seconds from the median cut to the median model, for seeds 1 to 3. The vote takes 1.15 to 1.3 s of them.
 
@@ -15,6 +15,10 @@ Simulated, with `scenarios/scale/201-stalling-hosts.toml`. Cells are seconds fro
 
 **Failed: announcing the early results at every size.** A full node with an uplink of 20 Mbit/s then served results while it still uploaded its own update, which was lost
 (`TestFullNodeWithTheSlowestSupportedUplinkCountsFromItsFirstRound`). Small results travel during the vote anyway.
+
+**Guessing during the transfer.** Once holders fetched stripe by stripe, one withholding lab kept every stripe incomplete until the transfer's end, because its update stalls only then. An update that is unseen 3 s after its header
+now leaves the guess, as does one that an eighth of a stripe's holders refuse. Attestations go in batches of half the primary stripes, so that they do not use up their notes. With three withholders and three malformed updates in the
+scenario of the last section, the model takes 8.16 s instead of 8.28 s without pauses, and with them 8.63 and 9.30 s instead of 9.14 and 9.39 s. Counting the 3 s from the closing gained nothing: the slow CPUs need the lead.
 
 ## The download of the results
 

@@ -22,7 +22,7 @@ func (c *cluster) reportEarlyStripes(table certificate.Table, isLarge bool) {
 				n.OpenRound(c.Now(), c.config, 1, c.layout)
 			}
 			n.SetSigning(c.Now(), 1, true)
-			n.SetEarlyStripes(c.Now(), 1, table, c.layout.GetPrimaryStripes(genesis.Creator(creator)), isLarge)
+			n.SetEarlyStripes(c.Now(), 1, EarlyStripes{table, c.layout.GetPrimaryStripes(genesis.Creator(creator)), isLarge, true})
 		})
 	}
 }
@@ -80,8 +80,8 @@ func TestEarlyTablesAreBounded(t *testing.T) {
 		c.reportEarlyStripes(c.newTable(acceptedCount), true)
 		c.RunFor(5 * time.Second)
 	}
-	if count := c.nodes[0].countNotes(gossip.NoteAttestation); count != maxEarlyTableCount {
-		t.Errorf("node 0 has attested %d tables, expected %d", count, maxEarlyTableCount)
+	if count := c.nodes[0].countNotes(gossip.NoteAttestation); count != maxDiscardedPerPrimary+1 {
+		t.Errorf("node 0 has attested %d tables, expected %d", count, maxDiscardedPerPrimary+1)
 	}
 	if count := len(c.nodes[9].fetches); count != 4*earlyPartChunks {
 		t.Errorf("a light node has made %d calls, expected %d for the first table", count, 4*earlyPartChunks)
@@ -95,13 +95,33 @@ func TestEarlyAttestationsLeaveNotesForTheCut(t *testing.T) {
 	n.OpenRound(c.Now(), c.config, 1, c.layout)
 	n.SetSigning(c.Now(), 1, true)
 	for count := range stripeCount {
-		n.input(0, func() { n.SetEarlyStripes(c.Now(), 1, table, availability.GetAllStripes(count+1), false) })
+		n.input(0, func() {
+			n.SetEarlyStripes(c.Now(), 1, EarlyStripes{Table: table, Complete: availability.GetAllStripes(count + 1), IsFinal: true})
+		})
 		c.RunFor(time.Second)
 	}
 	earlyCount := n.countNotes(gossip.NoteAttestation)
 	n.input(0, func() { n.ExpectTable(c.Now(), 1, table) })
 	if c.RunFor(time.Second); n.countNotes(gossip.NoteAttestation) != earlyCount+1 {
 		t.Errorf("the node has %d notes before its cut and %d after it, expected one more", earlyCount, n.countNotes(gossip.NoteAttestation))
+	}
+}
+
+func TestStripesThatAreCompleteInTurnShareAttestations(t *testing.T) {
+	c := newCluster(t, 5, 4, 30)
+	n, early := c.nodes[0], EarlyStripes{Table: c.newTable(5)}
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	n.SetSigning(c.Now(), 1, true)
+	for stripe := range n.round.primaryStripes.All() {
+		early.Complete = early.Complete.With(stripe)
+		early.IsFinal = early.Complete == n.round.primaryStripes
+		n.input(0, func() { n.SetEarlyStripes(c.Now(), 1, early) })
+		if c.RunFor(time.Second); n.round.computed.indexes != early.Complete {
+			t.Fatalf("the node has computed the stripes %#x, expected %#x", n.round.computed.indexes, early.Complete)
+		}
+	}
+	if count, attested := n.countNotes(gossip.NoteAttestation), (Attestations{n.round}).ListAttestedStripes()[0]; count != 2 || attested != early.Complete {
+		t.Errorf("the node has attested the stripes %#x in %d notes, expected %#x in 2", attested, count, early.Complete)
 	}
 }
 

@@ -17,8 +17,8 @@ const maxSpeculativeNotes = 16
 // maxSpeculativeBytes does the same for gossip.MaxStreamBytes, because each restart can override the attestation of the decided table.
 const maxSpeculativeBytes = gossip.MaxStreamBytes / 4
 
-// maxEarlyTableCount bounds the computations that faulty labs can waste before the cut.
-const maxEarlyTableCount = 3
+// maxDiscardedPerPrimary bounds the results that a node discards for another early table, per primary stripe.
+const maxDiscardedPerPrimary = 2
 
 // round is a full node's state in the open round.
 type round struct {
@@ -35,9 +35,11 @@ type round struct {
 
 	// table is an early table, then the expected one, and that of decision once that is set. It is nil before any is known.
 	table certificate.Table
-	// isEarly is true for the first of those, for which the node fetches no pieces. There have been earlyTableCount of them.
-	isEarly         bool
-	earlyTableCount int
+	// isEarly is true for the first of those, for which the node fetches no pieces.
+	isEarly bool
+	// expectsStripes says that further stripes of the early table will be complete soon. discardedCount results were of earlier ones.
+	expectsStripes bool
+	discardedCount int
 	// isWithheld says that the node neither announces nor downloads the results of its early table.
 	isWithheld bool
 	decision   *certificate.DecisionStatement
@@ -119,21 +121,32 @@ func (m *Machine) isModelSigner() bool {
 	return r.isSigning && r.decision != nil && (m.options.MaySignModel == nil || m.options.MaySignModel(r.session))
 }
 
-// SetEarlyStripes reports, before the cut, the stripes of which the node stores every piece that table accepts. Their
-// attestations then travel with the last endorsements. Only the first maxEarlyTableCount tables count (journal/early-attestations.md).
-// If isLarge, the results of the first table also travel while the slowest labs still upload. A wrong table then costs every node a download.
-func (m *Machine) SetEarlyStripes(now time.Duration, number uint64, table certificate.Table, stripes availability.StripeSet, isLarge bool) {
+// EarlyStripes are those of which the node stores every piece that Table, a guess before the cut, accepts.
+type EarlyStripes struct {
+	Table    certificate.Table
+	Complete availability.StripeSet
+	// IsLarge says that the results of the first guess should travel while the slowest labs still upload. A wrong one then costs
+	// every node a download.
+	IsLarge bool
+	// IsFinal says that Complete has all stripes that the node is planned to hold.
+	IsFinal bool
+}
+
+// SetEarlyStripes lets the node compute stripes during the transfer, and attest them with its last endorsements (journal/early-attestations.md).
+func (m *Machine) SetEarlyStripes(now time.Duration, number uint64, early EarlyStripes) {
 	r := m.findRound(now, number)
 	if r == nil || r.table != nil && !r.isEarly {
 		return
 	}
-	if !slices.Equal(table, r.table) && r.earlyTableCount < maxEarlyTableCount {
-		r.setTable(table)
-		r.isEarly, r.earlyTableCount = true, r.earlyTableCount+1
-		r.isWithheld = !isLarge || r.earlyTableCount > 1
+	discardedCount := r.discardedCount + (r.computed.indexes | r.computing).Count()
+	if !slices.Equal(early.Table, r.table) && discardedCount <= maxDiscardedPerPrimary*max(r.primaryStripes.Count(), 1) {
+		isWithheld := !early.IsLarge || r.table != nil
+		r.setTable(early.Table)
+		r.isEarly, r.isWithheld, r.discardedCount = true, isWithheld, discardedCount
 	}
-	if slices.Equal(table, r.table) {
-		m.SetCompleteStripes(now, number, stripes)
+	if slices.Equal(early.Table, r.table) {
+		r.expectsStripes = !early.IsFinal
+		m.SetCompleteStripes(now, number, early.Complete)
 	}
 }
 
@@ -354,7 +367,7 @@ func (m *Machine) attestResults() {
 	r := m.round
 	maxCount, maxBytes := maxSpeculativeNotes, maxSpeculativeBytes
 	if r.isEarly {
-		maxCount, maxBytes = maxCount/2, maxBytes/2
+		maxCount, maxBytes = maxCount*3/4, maxBytes/2
 	}
 	maySpeculate := r.noteCount < maxCount && r.noteBytes < maxBytes
 	if !r.isSigning || r.indexes.Count() == 1 || (r.decision == nil && !maySpeculate) {
@@ -367,7 +380,9 @@ func (m *Machine) attestResults() {
 			stripes = stripes.With(stripe)
 		}
 	}
-	if stripes == 0 || len(r.table.Accepted()) == 0 {
+	// Every full node verifies each note, so one per stripe would cost more than it gains.
+	isBatching := r.isEarly && (r.expectsStripes || r.complete&^r.computed.indexes != 0) && 2*stripes.Count() < r.primaryStripes.Count()
+	if stripes == 0 || isBatching || len(r.table.Accepted()) == 0 {
 		return
 	}
 	body := r.computed.appendSubset(append([]byte{attestationVersion}, r.acceptedDigest[:]...), stripes)

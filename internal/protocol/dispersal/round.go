@@ -334,7 +334,7 @@ func (r *Round) runTimers(now time.Duration) {
 		r.downloads.requestChunks(now)
 		r.audits.advanceAudit(now)
 		r.holders.reportCompleteStripes()
-		r.reportEarlyStripes()
+		r.reportEarlyStripes(now)
 	}
 	r.lastStep = now
 	if r.uploads.sendSegments(now) {

@@ -79,7 +79,7 @@ type Aggregation interface {
 	OpenRound(now time.Duration, config *genesis.Config, round uint64, layout *availability.Layout)
 	CloseRound(now time.Duration)
 	SetSigning(now time.Duration, round uint64, isSigning bool)
-	SetEarlyStripes(now time.Duration, round uint64, table certificate.Table, stripes availability.StripeSet, isLarge bool)
+	SetEarlyStripes(now time.Duration, round uint64, early aggregation.EarlyStripes)
 	ExpectTable(now time.Duration, round uint64, table certificate.Table)
 	Decide(now time.Duration, decision certificate.Decision)
 	SetCompleteStripes(now time.Duration, round uint64, stripes availability.StripeSet)

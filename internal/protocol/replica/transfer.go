@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
@@ -125,7 +126,7 @@ func (r *Replica) advanceDispersal() {
 		round.consensus.Abandon(r.now, participant)
 	}
 	if early := ready.Early; early != nil {
-		r.aggregation.SetEarlyStripes(r.now, round.Round, early.Table, early.Complete, early.IsLarge)
+		r.aggregation.SetEarlyStripes(r.now, round.Round, aggregation.EarlyStripes(*early))
 	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
