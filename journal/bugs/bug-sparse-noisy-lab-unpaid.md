@@ -12,6 +12,6 @@ Status: fixed
 
 The same search found that the tolerances for reuse and reversal took the typical lab's number of signs for a sparse lab too. That cost a lab with a fifteenth of the values 1 of 30 rounds. They now take its own.
 
-**Test.** `TestSparseLabWithNoisyLabelsIsPaid`.
+**Tests.** `TestSparseLabWithNoisyLabelsIsPaid` and `TestChanceInFewSignsCostsASparseLabNoCredit`.
 
 **Cost.** Sparse forgeries of several times the honest size are mostly paid. A lab whose noise makes its updates over 32 times the honest size is still unpaid, as oversized.

@@ -254,3 +254,15 @@ func TestLabWhoseEarlierEpochsAreAveragedIsPaid(t *testing.T) {
 		t.Errorf("the victim is paid in %d of %d rounds", paidCounts[victim], roundCount)
 	}
 }
+
+// The last lab trains 4 of the 192 blocks, so its few signs often oppose its earlier ones by chance. The other labs have a steady part.
+func TestChanceInFewSignsCostsASparseLabNoCredit(t *testing.T) {
+	checkHonestCredit(t, startReplayRun(t), 24, func(lab, round int) []float32 {
+		update := generatePart(lab, round, 0.01)
+		if lab < replayLabCount-1 {
+			return addVectors(update, generatePart(lab, 0, 0.007))
+		}
+		clear(update[4*codec.BlockSize:])
+		return update
+	})
+}
