@@ -27,10 +27,10 @@ type EarlyStripes struct {
 
 func (r *roundState) hasEarlyStripes() bool { return r.Geometry.ChunkBytes >= minEarlyChunkBytes }
 
-// reportEarlyStripes guesses the table: it accepts every timely update unless isLikelyExcluded. The audit goes first, and a saturated
-// CPU has no time for a guess (journal/early-attestations.md).
+// reportEarlyStripes guesses the table: it accepts every timely update unless isLikelyExcluded. The audit of a piece
+// goes first (journal/early-attestations.md).
 func (r *Round) reportEarlyStripes(now time.Duration) {
-	if r.holders.demand != nil || !r.closedAt.IsSet() || r.isCPUSaturated() {
+	if r.holders.demand != nil || !r.closedAt.IsSet() {
 		return
 	}
 	var accepted []genesis.Participant

@@ -67,3 +67,16 @@ func TestEarlyTableOmitsAnUnseenUpdateDuringTheTransfer(t *testing.T) {
 	}
 	f.requireEarly(f.early.Complete|availability.StripeSet(first), labs[1:]...)
 }
+
+// Its computation takes longest, so it must not start last.
+func TestSaturatedNodeAggregatesBeforeItsCut(t *testing.T) {
+	f, _ := newHolder(t)
+	f.dag.lag = 10 * time.Second
+	f.closeRound(lightLab)
+	f.advance(time.Second)
+	f.storeChunks(primaryChunks, lightLab)
+	if f.advance(5 * time.Second); !f.isCPUSaturated() {
+		t.Fatal("the CPU is not saturated")
+	}
+	f.requireEarly(availability.StripeSet(primaryChunks), lightLab)
+}
