@@ -20,7 +20,7 @@ Simulated, with `scenarios/scale/201-stalling-hosts.toml`. Cells are seconds fro
 A third of the nodes were saturated at some time. The slowest had two stripes 5 s before the cut, and attested them 3.9 s after it. The exception is removed.
 
 **Guessing during the transfer.** Once holders fetched stripe by stripe, one withholding lab kept every stripe incomplete until the transfer's end, because its update stalls only then. An update that is unseen 3 s after its header
-now leaves the guess, as does one that an eighth of a stripe's holders refuse. Attestations go in batches of half the primary stripes, so that they do not use up their notes. With three withholders and three malformed updates in the
+now leaves the guess, as does one that an eighth of a stripe's holders refuse. Attestations go in batches of a sixth of the primary stripes, at first of half, so that they do not use up their notes. With three withholders and three malformed updates in the
 scenario of the last section, the model takes 8.16 s instead of 8.28 s without pauses, and with them 8.63 and 9.30 s instead of 9.14 and 9.39 s. Counting the 3 s from the closing gained nothing: the slow CPUs need the lead.
 
 ## The download of the results

@@ -120,8 +120,8 @@ func TestStripesThatAreCompleteInTurnShareAttestations(t *testing.T) {
 			t.Fatalf("the node has computed the stripes %#x, expected %#x", n.round.computed.indexes, early.Complete)
 		}
 	}
-	if count, attested := n.countNotes(gossip.NoteAttestation), (Attestations{n.round}).ListAttestedStripes()[0]; count != 2 || attested != early.Complete {
-		t.Errorf("the node has attested the stripes %#x in %d notes, expected %#x in 2", attested, count, early.Complete)
+	if count, attested := n.countNotes(gossip.NoteAttestation), (Attestations{n.round}).ListAttestedStripes()[0]; count != 5 || attested != early.Complete {
+		t.Errorf("the node has attested the stripes %#x in %d notes, expected %#x in 5", attested, count, early.Complete)
 	}
 }
 

@@ -17,6 +17,9 @@ const maxSpeculativeNotes = 16
 // maxSpeculativeBytes does the same for gossip.MaxStreamBytes, because each restart can override the attestation of the decided table.
 const maxSpeculativeBytes = gossip.MaxStreamBytes / 4
 
+// earlyBatchCount notes attest the primary stripes that are complete in turn, which leaves notes for the last stripes.
+const earlyBatchCount = 6
+
 // maxDiscardedPerPrimary bounds the results that a node discards for another early table, per primary stripe.
 const maxDiscardedPerPrimary = 2
 
@@ -128,7 +131,7 @@ type EarlyStripes struct {
 	// IsLarge says that the results of the first guess should travel while the slowest labs still upload. A wrong one then costs
 	// every node a download.
 	IsLarge bool
-	// IsFinal says that Complete has all stripes that the node is planned to hold.
+	// IsFinal says that no attestation should wait for further stripes.
 	IsFinal bool
 }
 
@@ -380,8 +383,7 @@ func (m *Machine) attestResults() {
 			stripes = stripes.With(stripe)
 		}
 	}
-	// Every full node verifies each note, so one per stripe would cost more than it gains.
-	isBatching := r.isEarly && (r.expectsStripes || r.complete&^r.computed.indexes != 0) && 2*stripes.Count() < r.primaryStripes.Count()
+	isBatching := r.isEarly && (r.expectsStripes || r.complete&^r.computed.indexes != 0) && earlyBatchCount*stripes.Count() < r.primaryStripes.Count()
 	if stripes == 0 || isBatching || len(r.table.Accepted()) == 0 {
 		return
 	}

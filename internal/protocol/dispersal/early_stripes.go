@@ -21,7 +21,7 @@ type EarlyStripes struct {
 	Complete availability.StripeSet
 	// IsLarge says that the chunks have at least minEarlyChunkBytes.
 	IsLarge bool
-	// IsFinal says that Complete has all active stripes.
+	// IsFinal says that Complete has all active stripes, or that the transfer of the other holders is ending.
 	IsFinal bool
 }
 
@@ -45,7 +45,8 @@ func (r *Round) reportEarlyStripes(now time.Duration) {
 		}
 		accepted = append(accepted, genesis.Participant(slot))
 	}
-	early := EarlyStripes{make(certificate.Table, len(r.entries)), r.getWholeStripes(stored), r.hasEarlyStripes(), r.holders.activeChunks&^r.holders.deferredChunks&^stored == 0}
+	isFinal := r.holders.activeChunks&^r.holders.deferredChunks&^stored == 0 || !acceptable.IsEmpty()
+	early := EarlyStripes{make(certificate.Table, len(r.entries)), r.getWholeStripes(stored), r.hasEarlyStripes(), isFinal}
 	for _, participant := range accepted {
 		early.Table[participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: r.entries[participant].id.PayloadHash}
 	}
