@@ -202,12 +202,12 @@ class WeightExchange:
         self._monitor.record_end()
         self._state_entry_count = self._optimizers.count_state_entries() if self._masters.may_exist else 0
         try:
-            if step_count:
-                self._replica_check.check_step()
             is_stale, error = self._check_master_weights(is_last=step_count is not None), None
         except UnsupportedError as raised:
             is_stale, error = False, raised
         self._report_faults(must_wait=False, is_stale=is_stale, error=error)
+        if step_count:  # A change outside the step has the more precise error.
+            self._check_replicas(self._replica_check.check_step)
 
     def detect_graph(self) -> None:
         """Call it before end_step for a step that has run no hook. One that has changed the weights is a graph's."""
@@ -245,10 +245,7 @@ class WeightExchange:
         """Copy a round's fragment to the snapshot, and report whether a parameter differs from its base."""
         self._check_module(self._check_frozen_tensors)
         self._report_faults(must_wait=True)
-        try:
-            self._replica_check.compare_replicas()
-        except UnsupportedError as error:
-            self._share_fault(None, error)
+        self._check_replicas(self._replica_check.compare_replicas)
         self._restore_averaged_tensors()
         index = round_number % len(self.fragments)
         has_changed = self._control.call_deferred(self._copy_fragment, index, self.transfers.snapshot)
@@ -467,6 +464,12 @@ class WeightExchange:
             self._on_fault("the weights are not the result of steps from the certified model")
             self._check_module()  # Its error is the more precise one for a resized tensor.
             self._control.raise_on_all_ranks(error, failed_rank)
+
+    def _check_replicas(self, check: Callable[[], None]) -> None:
+        try:
+            check()
+        except UnsupportedError as error:
+            self._share_fault(None, error)
 
     def _check_master_weights(self, *, is_last: bool) -> bool:
         """Return the result of MasterWeights.examine_state."""
