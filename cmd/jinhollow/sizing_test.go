@@ -68,9 +68,9 @@ func TestSizingOfUnevenCapacitiesFollowsThePlan(t *testing.T) {
 			}
 		}).Config)
 	}
-	// All updates are 9.5 GB, and the plan gives the fastest nodes about 3.5 GB of them.
-	if needs := estimate(1000); needs.roundBytes < 3e9 || needs.roundBytes > 4.5e9 || needs.linkMbit > 1000 || needs.needsSparePieces {
-		t.Errorf("the network needs\n%vexpected 3 to 4.5 GB under faults, and at most the declared rate", needs)
+	// All updates are 9.5 GB, and the busiest node of scenarios/scale/600-advised-fastest-fail.toml receives about 5 GB.
+	if needs := estimate(1000); needs.roundBytes < 5e9 || needs.roundBytes > 6.5e9 || needs.linkMbit > 1000 || needs.needsSparePieces {
+		t.Errorf("the network needs\n%vexpected 5 to 6.5 GB under faults, and at most the declared rate", needs)
 	}
 	if needs := estimate(400); !strings.Contains(needs.String(), "in every round") {
 		t.Errorf("the network needs\n%vexpected a notice of the spare pieces", needs)

@@ -196,13 +196,13 @@ func (l *Layout) GetBalancedLoad() float64 { return l.balancedLoad }
 
 // GetMaxFaultyStripes returns about the most stripes that any creator holds if f fail. The depth bounds those of a fast one.
 func (l *Layout) GetMaxFaultyStripes() (count float64) {
-	depth := l.GetFaultyDepth()
+	depth, load := l.GetFaultyDepth(), l.faultyLoad
 	if l.isDrawn {
-		// FindHolders moves stripes to higher ranks.
-		depth += depth / 4
+		// FindHolders moves stripes to twice the depth, and each change of its plan raises the thresholds.
+		depth, load = 2*depth, load*5/4
 	}
 	for creator, capacity := range l.capacities {
-		count = max(count, min(l.faultyLoad*capacity, float64(l.GetActiveStripes(genesis.Creator(creator), depth).Count())))
+		count = max(count, min(load*capacity, float64(l.GetActiveStripes(genesis.Creator(creator), depth).Count())))
 	}
 	return count
 }

@@ -193,7 +193,11 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	meter.sample = sample
 	// The value decays from the node's own, so that no neighbour's report is passed on.
 	previous := cmp.Or(a.machine.ownTransferTime, min(a.machine.restoredTransferTime, a.timing.MaxPublishLead()+a.timing.Grace()))
-	a.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)
+	// A round with most labs' updates shows that a much longer transfer was due to a fault, for which computeTransferLead allows anyway.
+	if previous = previous * 7 / 8; 3*meter.endorsedCount >= 2*a.labCount {
+		previous = min(previous, 2*sample)
+	}
+	a.machine.ownTransferTime = min(max(sample, previous, time.Millisecond), maxTransferTime)
 	a.machine.measurements.TransferTime = a.machine.ownTransferTime
 }
 

@@ -112,3 +112,19 @@ func TestOnlyUnresolvedUpdatesAreExtrapolatedAtTheCut(t *testing.T) {
 		}
 	}
 }
+
+// The previous round took 45 s, as after f holders have failed.
+func TestTransferTimeFallsAtOnceAfterAFastRoundOfMostLabs(t *testing.T) {
+	for publishCount, expected := range map[int]time.Duration{labCount: 10 * time.Second, labCount / 2: 39 * time.Second} {
+		f := newMeasuredFixture(t, true, 100)
+		f.machine.ownTransferTime = 45 * time.Second
+		f.closeRound(f.order[:publishCount]...)
+		f.storeChunks(allChunks, f.order[:publishCount]...)
+		f.advance(5 * time.Second)
+		f.dag.endorsedStripes = f.Layout.GetStripes()
+		f.advance(time.Second)
+		if actual := f.machine.measurements.TransferTime; (actual - expected).Abs() > time.Second {
+			t.Errorf("after %d updates the transfer time is %v, expected %v", publishCount, actual, expected)
+		}
+	}
+}
