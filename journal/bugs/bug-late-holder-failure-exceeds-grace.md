@@ -1,6 +1,6 @@
 # On links that just suffice, a holder that fails at the deadline costs updates
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester, on new seeds of `TestDeliverySeeds`. All figures are simulated.
 
@@ -15,12 +15,29 @@ for 6 to 9 s. The round then has 4 of 30 timely updates `rejected` on seed 48000
 | The labs publish when the advice ends | 0 | 0 |
 | `straggler_timeout = "30s"` | 0 | 0 |
 
-**Cause.** On seed 48000022 the last holder still audits when the grace period ends, 44 s after the deadline. The substitutes' download takes about 30 s at the declared rate, which is near the threshold
-for [fetching spare pieces in advance](bug-substitution-exceeds-grace.md). Whether they did, and why the longer timeout helps, was not traced.
+The model also followed the deadline by 65 to 116 s on 11 of the 120 seeds.
 
-**The model is late too.** It follows the deadline by 65 to 116 s on 11 of the 120 seeds. Three of them are below the [floor for uplinks](bug-late-model-behind-slow-full-nodes.md), at which one result for each light node takes 60 s.
-On the other eight that takes only 28 to 57 s. The floor counts neither the full nodes' own copies nor the grace period, which can use 45 s of the 60. So that floor is necessary, and not sufficient.
+**Cause.** Spare pieces began only where a substitute's own download took over 36 s, and that was 27 s here. The rule ignored two other uses of the same uplinks and the same 60 s:
 
-**Workaround.** Faster links, or a `straggler_timeout` of 30 s. The latter saves the updates, and does not make the model timely.
+- The restarted holder fetches all its pieces again, from the one other holder of each stripe. That doubles the substitutes' time.
+- The aggregate takes 35 s to reach the light nodes, so a cut after 44 s cannot give a timely model.
 
-**Tests.** `TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks` and `TestModelIsTimelyAboveTheUplinkFloor` are expected to fail.
+Three further causes made the model late. A response waited 13 s behind those for the light nodes, and was requested again after 10 s: a tenth of all bytes after the cut.
+A stripe without enough whole holders was completed after the cut, against the light nodes' downloads. And on six seeds no schedule exists: all uplinks together need 62 to 96 s
+for the light nodes and the full nodes' own copies, and the light nodes accept no connections from each other.
+
+**Fix.** The time that substitutes may take after the deadline leaves room for both, and the rest is [fetched in advance](../exempt-substitutes.md). No request for a result is repeated within the
+queueing time that the declared capacities give. Substitution by whole stripes removed the late attestations. The documented floor now counts the full nodes' copies, and only the uplinks that are up.
+
+| Seeds 48000001 to 48000120; each row adds to the one above | With lost updates | With a late model |
+|---|---|---|
+| Before | 1 or 2 | 11 |
+| Spare pieces, and no repeated requests | 0 | 8 |
+| Substitution by whole stripes | 0 | 6, all below the floor |
+
+Seeds 48000201 to 48000700 lose no update. 57 are below the floor, and 5 others are [up to 6 s late](bug-model-is-late-near-the-uplink-floor.md).
+
+**Cost.** More networks fetch spare pieces: 3% more bytes over 60 seeds with a failure at the deadline. On such links a request to a frozen source is repeated after up to 60 s instead of 10 s,
+and always within half of the time that the light nodes need.
+
+**Tests.** `TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks`, `TestModelIsTimelyAboveTheUplinkFloor` and `TestGraceAndRecoveryWindowFollowTheLinks`.
