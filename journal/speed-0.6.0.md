@@ -33,3 +33,20 @@ One published after the network's first deadline, one 0.1 s before it, and one n
 
 **Questions for separate machines.** Whole-stripe substitution, attestations before the cut and hedged gossip gain in the simulator, but earlier simulated gains did not show on real hosts. Do these, on the same 75 hosts?
 And on kernel TCP with an MTU of 1500, where 40 hosts suffice: do advised labs, without spare pieces and with a short lead, keep every update when 180 full nodes fail at the deadline?
+
+**On 75 hosts, the gain did not show.** At "Replace late attesters early when few stripes lack them", two runs took 17.7 and 15.7 s, and each lost the update of one lab that was scheduled just before the deadline. These hosts lost 44 and 47% of
+their busy time, and no earlier build ran on them, so the runs say little. **A comparison needs both builds on the same hosts.** A node still received 1.30 to 1.45 GB at true size, and spent 30% of the transfer in fsyncs instead of 15 to 21%.
+
+**On kernel TCP, no update was lost.** That run was at "chunkstore: write one batch of segments at a time", with a sixty-fourth of the true size, a period of 60 s and 16 Mbit/s declared. Three sites were 100, 175 and 250 ms apart, with 0.05% loss.
+The hosts lost 16% of their busy time at the median. Times are at the slowest 1%, and the figures of 0.5.0 are from an earlier run on other hosts.
+
+| Round | Fault, on 180 nodes at the deadline | Accepted, of 594 | Deadline to model | Publish to model | Median node received, MB | 0.5.0: accepted; publish to model |
+|---|---|---|---|---|---|---|
+| 1 | None; no transfer is measured yet | 594 | 7.4 | 35.1 | 25 | |
+| 2; 3 | None | 594 | 18.4; 19.6 | **27.5; 28.6** | 30; 38 | 594; 52 to 58 |
+| 4 | Power loss, and a start 25 s later | 594 | **55.1** | 66.5 | 98 | 594; 79, with a start after 10 s |
+| 5 | None | 594 | 8.0 | 36.4 | 20 | 575; 42 |
+| 6 | Cut off for 74 s | **594** | 32.5 | 63.7 | 85 | 416; 61 |
+| 7 | Still cut off at the deadline | 417 | 8.6 | 37.6 | 44 | 416; 31 |
+
+In round 4 the cut came only as the grace period ended, so that round had no margin.
