@@ -132,3 +132,10 @@ Six labs with 1 bit, 4 fragments and the other settings that `genesis create` ch
 - In the first round of `overlap`, the benchmark's overlap takes all four steps, so its six updates are zero and are refused.
 - On the tuning texts with the seed 12, `minority_lora` ends 5.8% above DiLoCo, and as far with updates of 2 or 3 bits.
 - Not run: this matrix at 3 bits, the large cases, and 32 labs. 16 and 64 fragments ran with the built-in model only, on tuning seeds, and paid every honest update.
+
+## After the last changes of the scores
+
+These concern [one heavy scorer, sparse labs and a still model](honest-credit.md#one-heavy-scorer), and repeated oversized updates. The seed 7101 chose no rule.
+
+- **Attacks:** 298 of the 300 runs of the five columns above give exactly the earlier loss and credit. `curvature` with unequal weights costs 0.001 instead of 0.006 nats, and `curvature:period=3` with fragments is paid in 22% instead of 17%. Every honest lab earned all its credit.
+- **Honest labs:** every update of the 34 cases was paid, except the six zero updates of `overlap`. The losses were not compared with DiLoCo's again. About 15 cases ran with an earlier form of the rule for sparse labs, which exempts more of them.
