@@ -30,6 +30,8 @@ With early attestations the slowest 1% of the labs waited for their own download
 - Its link still carried pieces for 0.6 s after the cut, so no chunk arrived within the hedge delay, and it repeated 32 requests. A node now repeats none while most of its sources owe a chunk.
 - A first window was two chunks of 256 KiB, which is five or more parts of a smaller model. The first announcers therefore got all requests. Windows now count in parts if those are smaller.
 
+A node on a slow CPU cuts up to 3 s after the others. It now downloads their announced results before that, which gains the slowest 1% 0.4 to 1.2 s where 6% of the nodes have a tenth of the others' speed.
+
 | Simulated; seconds from the cut | Before | After | Limit of the links |
 |---|---|---|---|
 | `201-uneven-hosts`, the 99th percentile | 2.81 | 2.57 | 0.9 |

@@ -73,6 +73,18 @@ func TestHolderThatStopsBeforeItsCutHasAttested(t *testing.T) {
 	c.requireFinalized(1)
 }
 
+func TestNodeThatCutsLateDownloadsTheAnnouncedResults(t *testing.T) {
+	c := newCluster(t, 5, 4, 4)
+	late, table := c.nodes[3], c.newTable(5)
+	c.reportEarlyStripes(table, false)
+	for _, n := range c.nodes[:3] {
+		n.input(time.Second, func() { n.ExpectTable(c.Now(), 1, table) })
+	}
+	if c.RunFor(3 * time.Second); len(late.memory) != 4 {
+		t.Errorf("the node has %d parts before its cut, expected 4", len(late.memory))
+	}
+}
+
 func TestEarlyTablesAreBounded(t *testing.T) {
 	c := newCluster(t, 10, 4, 4)
 	c.partChunkCount = earlyPartChunks

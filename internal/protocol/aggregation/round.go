@@ -43,7 +43,7 @@ type round struct {
 	// expectsStripes says that further stripes of the early table will be complete soon. discardedCount results were of earlier ones.
 	expectsStripes bool
 	discardedCount int
-	// isWithheld says that the node neither announces nor downloads the results of its early table.
+	// isWithheld says that the node announces no result of its early table.
 	isWithheld bool
 	decision   *certificate.DecisionStatement
 	// session is the one that decision names for the node's key.
@@ -268,6 +268,7 @@ func (m *Machine) advanceResults() {
 		for index := range r.computed.indexes.All() {
 			m.require(newPart(r.number, index, r.computed.values[index]), reasonAnnounced)
 		}
+		m.prefetchParts(r.number, r.indexes&^r.complete, &r.prefetched)
 		m.startComputation(r.complete &^ r.computed.indexes)
 		return
 	}
