@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"weak"
 
@@ -28,7 +29,18 @@ type LinkTimes struct {
 // linkTimesCache maps a weak pointer to a genesis.Config to its LinkTimes, which take milliseconds.
 var linkTimesCache sync.Map
 
+// lastLinkTimes repeats the last result. A node asks several times per batch of inputs, and weak.Make takes the runtime's locks.
+var lastLinkTimes atomic.Pointer[configLinkTimes]
+
+type configLinkTimes struct {
+	config *genesis.Config
+	LinkTimes
+}
+
 func getLinkTimes(config *genesis.Config) LinkTimes {
+	if last := lastLinkTimes.Load(); last != nil && last.config == config {
+		return last.LinkTimes
+	}
 	key := weak.Make(config)
 	times, isCached := linkTimesCache.Load(key)
 	if !isCached {
@@ -36,6 +48,7 @@ func getLinkTimes(config *genesis.Config) LinkTimes {
 			runtime.AddCleanup(config, linkTimesCache.Delete, any(key))
 		}
 	}
+	lastLinkTimes.Store(&configLinkTimes{config, times.(LinkTimes)})
 	return times.(LinkTimes)
 }
 
