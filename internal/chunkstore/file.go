@@ -24,7 +24,7 @@ const spareFileName = "spare"
 // A chunk file of which a round uses less than 80% shrinks by 1/shrinkDivisor.
 const shrinkDivisor = 16
 
-// WriteBehindDelay is the time from a received segment to an fsync. No audit precedes the closing, and the kernel keeps
+// WriteBehindDelay is the longest time from a write to the start of an fsync. No audit precedes the closing, and the kernel keeps
 // dirty pages for 30 s, so the first verdict would otherwise wait for the whole transfer to be written.
 const WriteBehindDelay = 250 * time.Millisecond
 
@@ -42,14 +42,14 @@ type chunkFile struct {
 	slotBytes int
 	// slotCount counts the written slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
-	// isSyncScheduled says that a timer of writeBehind has yet to read writeCount.
-	isSyncScheduled atomic.Bool
 	// unreadableOffsets holds the slots that recoverSegments could not read.
 	unreadableOffsets []int64
 
 	// writeLock is held during each write. The kernel serializes them too, but with a thread for each that spins.
 	writeLock     chan struct{}
 	reservedCount int64
+	// hasNewWrites says that a write has followed the start of the last fsync. It requires writeLock.
+	hasNewWrites bool
 
 	// syncLock guards the following fields. It is a channel, so that waiting for it lets virtual time pass in tests.
 	syncLock    chan struct{}
@@ -63,29 +63,15 @@ func (r *Round) syncWrites(writeCount int64) error {
 	f.syncLock <- struct{}{}
 	defer func() { <-f.syncLock }()
 	if f.syncError == nil && f.syncedCount < writeCount {
-		f.syncedCount = f.writeCount.Load()
+		f.writeLock <- struct{}{}
+		f.syncedCount, f.hasNewWrites = f.writeCount.Load(), false
 		writtenSlotCount := f.slotCount.Load()
+		<-f.writeLock
 		if f.syncError = f.Sync(); f.syncError == nil {
 			f.syncError = r.writeWatermark(writtenSlotCount)
 		}
 	}
 	return f.syncError
-}
-
-// writeBehind syncs the completed writes after WriteBehindDelay. At most one such fsync waits.
-func (r *Round) writeBehind() {
-	if !r.file.isSyncScheduled.CompareAndSwap(false, true) {
-		return
-	}
-	time.AfterFunc(WriteBehindDelay, func() {
-		_ = r.runIfOpen(func() error {
-			// The writes during an earlier fsync share this one.
-			r.file.syncLock <- struct{}{}
-			<-r.file.syncLock
-			r.file.isSyncScheduled.Store(false)
-			return r.reportFailure(r.syncWrites(r.file.writeCount.Load()))
-		})
-	})
 }
 
 // syncFileName makes the name of the chunk file durable in the background, before any later syncWrites returns.
@@ -222,16 +208,23 @@ func (f *chunkFile) getBatchSize() int {
 	return min(max(maxBatchBytes/f.slotBytes, 1), maxFramesPerMessage)
 }
 
-// appendSlots writes data to the next count slots, and returns the offset of the first.
-func (f *chunkFile) appendSlots(data []byte, count int) (offset int64, err error) {
+// appendSlots writes data to the next count slots, and returns the offset of the first. An fsync starts within WriteBehindDelay.
+func (r *Round) appendSlots(data []byte, count int) (offset int64, _ error) {
+	f := r.file
 	f.writeLock <- struct{}{}
 	defer func() { <-f.writeLock }()
 	offset = f.slotCount.Load() * int64(f.slotBytes)
-	if _, err = f.WriteAt(data, offset); err == nil {
-		f.slotCount.Add(int64(count))
-		f.writeCount.Add(1)
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return 0, err
 	}
-	return offset, err
+	f.slotCount.Add(int64(count))
+	if writeCount := f.writeCount.Add(1); !f.hasNewWrites {
+		f.hasNewWrites = true
+		time.AfterFunc(WriteBehindDelay, func() {
+			_ = r.runIfOpen(func() error { return r.reportFailure(r.syncWrites(writeCount)) })
+		})
+	}
+	return offset, nil
 }
 
 // storeFrames writes verified frames to consecutive slots, with one write.
@@ -247,7 +240,7 @@ func (r *Round) storeFrames(frames []update.Frame, roots []signing.Hash) error {
 			clear(slot[copy(slot, frame):])
 		}
 	}
-	offset, err := r.file.appendSlots(data, len(frames))
+	offset, err := r.appendSlots(data, len(frames))
 	if err != nil {
 		return r.reportFailure(err)
 	}

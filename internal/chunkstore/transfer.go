@@ -117,9 +117,6 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulByte
 		}
 		data, arrivals = rest, append(arrivals, Arrival{peer, id, isExpected})
 	}
-	if len(frames) > 0 {
-		defer r.writeBehind()
-	}
 	if len(frames) == 0 || r.storeFrames(frames, roots) == nil {
 		r.addResults(func(results *Results) {
 			if len(frames) > 0 || len(results.Arrivals) < maxQueuedSegments {
