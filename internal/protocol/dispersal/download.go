@@ -52,7 +52,11 @@ type downloads struct {
 	// isOrderedByUpdate says that all active stripes have one priority.
 	isOrderedByUpdate bool
 	// queue holds the participants with missing chunks, in the round's order.
-	queue []genesis.Participant
+	// requiredCount of them lack a required one.
+	queue         []genesis.Participant
+	requiredCount int
+	// submittedAt is the last step that has submitted all complete pieces.
+	submittedAt time.Duration
 	// backlog is the priority that used up the link in the last step, or priorityNone. Later ones were not requested.
 	backlog priority
 	meter   rateMeter

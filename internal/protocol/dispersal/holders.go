@@ -329,12 +329,17 @@ func (h *holders) listUnendorsedChunks(participants lattice.Bits) []update.Chunk
 
 // selectMostlyStoredChunks returns the chunks, other than active ones, that the node stores for more than half of the labs. It
 // fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
-func (h *holders) selectMostlyStoredChunks() (chunks update.ChunkSet) {
+func (h *holders) selectMostlyStoredChunks() update.ChunkSet {
+	return h.selectStoredChunks(^(h.activeChunks | h.auditChunks), h.labCount/2)
+}
+
+// selectStoredChunks returns those of candidates that the node stores for more than minCount updates.
+func (r *roundState) selectStoredChunks(candidates update.ChunkSet, minCount int) (chunks update.ChunkSet) {
 	var counts [update.MaxChunkCount]int
-	for participant := range h.entries {
-		for index := range (h.entries[participant].stored &^ h.activeChunks &^ h.auditChunks).All() {
+	for participant := range r.entries {
+		for index := range (r.entries[participant].stored & candidates).All() {
 			counts[index]++
-			if counts[index] > h.labCount/2 {
+			if counts[index] > minCount {
 				chunks |= 1 << index
 			}
 		}

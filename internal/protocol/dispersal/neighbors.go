@@ -62,6 +62,8 @@ func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self
 // may have the same failed holders as the lab whose first copy it takes. The sources of earlier calls stay while there is room.
 func (h *holders) linkToHolders(stripes availability.StripeSet) {
 	m, neighbors := h.machine, slices.Clone(h.machine.base)
+	// Sources for a stripe that is nearly complete would displace those of the stripe that the node is fetching.
+	stripes &^= h.getWholeStripes(h.selectStoredChunks(h.getChunks(stripes)&^h.primaryChunks, h.labCount*3/4))
 	for count, linked := 1, h.Layout.GetStripes(); count <= sourceCount; count, linked = count+1, stripes {
 		for stripe := range (linked &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
 			holders := slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()])

@@ -56,3 +56,17 @@ func TestNodeLinksToAFurtherHolderIfThoseAmongItsNeighborsAreLost(t *testing.T) 
 		t.Errorf("the neighbours are %v and the active chunks %#x, expected holder %d and not stripe 0", f.neighbors, f.holders.activeChunks, working)
 	}
 }
+
+func TestNodeAddsNoSourcesForAStripeThatIsNearlyComplete(t *testing.T) {
+	for storedCount, hasSources := range map[int]bool{labCount / 2: true, labCount - 4: false} {
+		f := newFixture(t, true, 1000)
+		holder := f.Config.FullNodes[f.Layout.GetOrder(0)[0]]
+		f.machine.base = slices.DeleteFunc(f.machine.base, func(id genesis.Participant) bool { return id == holder })
+		f.machine.sources = nil
+		f.addHeaders(f.order...)
+		f.storeChunks(1, f.order[:storedCount]...)
+		if f.holders.linkToHolders(1); slices.Contains(f.machine.sources, holder) != hasSources {
+			t.Errorf("with %d pieces of the stripe the added sources are %v", storedCount, f.machine.sources)
+		}
+	}
+}

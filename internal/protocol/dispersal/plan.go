@@ -12,7 +12,8 @@ import (
 func (d *downloads) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := d.holders.selectMostlyStoredChunks(), update.ChunkSet(0)
 	spareChunks, areKeysOverdue := d.holders.selectSpareChunks(), d.closedAt.IsDue(now-d.timing.ProgressTimeout())
-	d.queue = d.queue[:0]
+	submittable := d.selectSubmittableChunks(now)
+	d.queue, d.requiredCount = d.queue[:0], 0
 	d.orderStripes(now)
 	for _, participant := range d.order {
 		e := &d.entries[participant]
@@ -27,13 +28,15 @@ func (d *downloads) planDownloads(now time.Duration) {
 		case stateRevealed:
 			needed = d.holders.auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined
 			optional = d.reserves.chunks | mostlyStored
-			d.submitPieces(now, e, needed|d.reserves.chunks)
+			d.submitPieces(now, e, (needed|d.reserves.chunks)&submittable)
 		case stateAccepted:
 			if now >= d.holders.demand.resumeAt {
 				needed = (d.holders.demand.needed | mostlyStored) & d.holders.demand.unattested
 			}
 		}
-		d.required[participant] = needed &^ e.stored
+		if d.required[participant] = needed &^ e.stored; d.required[participant] != 0 {
+			d.requiredCount++
+		}
 		if d.missing[participant] = (needed | optional) &^ e.stored; d.missing[participant] != 0 {
 			d.queue = append(d.queue, participant)
 			allMissing |= d.missing[participant]
@@ -50,6 +53,19 @@ func (d *downloads) addInterest(chunks update.ChunkSet) {
 			p.outbox.Interest |= added
 		}
 	}
+}
+
+// selectSubmittableChunks returns the chunks whose audit starts in this step. Each batch of audits costs an fsync, so only
+// the last pieces of the active stripes, and those of a reserve stripe, do not wait for the next one.
+func (d *downloads) selectSubmittableChunks(now time.Duration) update.ChunkSet {
+	switch {
+	case len(d.queue) < backlogUpdateCount || now >= d.submittedAt+d.timing.AuditBatch():
+		d.submittedAt = now
+		return d.Geometry.GetAllChunks()
+	case d.requiredCount < backlogUpdateCount:
+		return ^d.reserves.lastChunks
+	}
+	return 0
 }
 
 // submitPieces starts the audit of the complete pieces among chunks. While the node completes one update after the other, the primary

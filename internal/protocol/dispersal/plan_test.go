@@ -20,6 +20,31 @@ func TestEachPieceIsAuditedWithoutTheOthers(t *testing.T) {
 	}
 }
 
+func TestAuditsAreBatchedOnlyDuringABacklog(t *testing.T) {
+	f, _ := newHolder(t)
+	labs := f.order[:backlogUpdateCount+4]
+	f.closeRound(labs...)
+	f.advance(10 * millisecond)
+	batchCount, auditedCount := 0, 0
+	for _, lab := range labs {
+		f.storeChunks(1<<15, lab)
+		f.advance(60 * millisecond)
+		count := len(slices.DeleteFunc(slices.Clone(f.entries), func(e entry) bool { return e.audited == 0 }))
+		batchCount, auditedCount = batchCount+min(count-auditedCount, 1), count
+	}
+	if maxCount := int(f.now/f.timing.AuditBatch()) + 1; batchCount == 0 || batchCount > maxCount {
+		t.Errorf("%d batches of audits in %v, expected 1 to %d", batchCount, f.now, maxCount)
+	}
+	f.storeChunks(primaryChunks, labs[4:]...)
+	for _, lab := range labs[:4] {
+		f.advance(60 * millisecond)
+		f.storeChunks(primaryChunks, lab)
+		if f.advance(60 * millisecond); f.entries[lab].audited != primaryChunks {
+			t.Fatalf("the last pieces of lab %d wait for their audit", lab)
+		}
+	}
+}
+
 func TestStripesAreFetchedOneAfterTheOtherByRank(t *testing.T) {
 	f, peer := newHolder(t)
 	labs := f.listLightLabs(20)

@@ -29,6 +29,9 @@ func (s Schedule) TransferBatch() time.Duration {
 // TransferPoll is the resolution of the following timeouts: 200 ms.
 func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 4*s.BatchDelay) }
 
+// AuditBatch is the time for which a node with a backlog collects pieces for one audit: 400 ms.
+func (s Schedule) AuditBatch() time.Duration { return min(2*s.TransferPoll(), s.VerdictBatch()/2) }
+
 // ChunkTimeout is the least time after which a chunk is requested from another neighbour: 1.5 s.
 func (s Schedule) ChunkTimeout() time.Duration {
 	return min(s.Grace()/6, s.SlowCallAge) + s.ProcessingDelay
