@@ -76,11 +76,15 @@ func describeAbsentLabs(activity certificate.Activity, config *genesis.Config) [
 		"which tolerates less faulty weight, and applies once %s", share, inactivity)}
 }
 
-// listActivityWarnings says if the labs that publish under config could no longer move the model under next.
-func listActivityWarnings(activity certificate.Activity, config, next *genesis.Config) []string {
+// listActivityWarnings says if the labs that publish in round could no longer move the model under next.
+func listActivityWarnings(round certificate.RoundContext, next *genesis.Config) []string {
+	activity, config := round.Activity, round.Config
 	table := make(certificate.Table, len(next.Members))
 	for participant := range genesis.Participant(len(config.Members)) {
-		if lab := activity.Get(participant); min(config.Weight(participant), next.Weight(participant)) > 0 && !lab.IsInactive && lab.MissingRounds == 0 {
+		lab := activity.Get(participant)
+		// A lab that has just been added has missed no round yet, whether or not it runs.
+		isUntested := lab.IsJoining && round.Round == config.FirstRound
+		if min(config.Weight(participant), next.Weight(participant)) > 0 && !lab.IsInactive && lab.MissingRounds == 0 && !isUntested {
 			table[participant].Kind = certificate.Accept
 		}
 	}

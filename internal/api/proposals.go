@@ -42,7 +42,7 @@ func (s *Server) describeChange(change certificate.Change) Proposal {
 	config := round.Config
 	proposal := Proposal{Digest: change.Digest(config.NetworkID), Amendment: change.Amendment, Quorum: config.Quorum()}
 	if next, err := config.Preview(change.Amendment); err == nil {
-		proposal.Warnings = slices.Concat(next.ListWarnings(), listActivityWarnings(round.Activity, config, next), listRecipeWarnings(round.Round, config, next))
+		proposal.Warnings = slices.Concat(next.ListWarnings(), listActivityWarnings(round, next), listRecipeWarnings(round.Round, config, next))
 	}
 	for _, approval := range change.Approvals.Signatures {
 		proposal.Approvers = append(proposal.Approvers, approval.Signer)
