@@ -197,6 +197,27 @@ func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 	}
 }
 
+func TestFlushedVerdictsWaitOnlyForAnEarlierFlush(t *testing.T) {
+	const labCount = 8
+	c := newCluster(t, labCount+1, 4, nil)
+	c.judge = ignoreHeader
+	c.publish(labCount)
+	c.runUntil(testPeriod + time.Second)
+	node, now := c.nodes[0], c.Now()
+	node.Endorse(now, c.newHeader(0, ""), 1)
+	node.Ready()
+	now += node.timing.VerdictBatch()
+	node.Tick(now)
+	node.Ready()
+	for lab, expectedCount := range []int{2, 2} {
+		node.Endorse(now, c.newHeader(lab+1, ""), 1)
+		node.FlushVerdicts(now)
+		if node.Ready(); node.CountEndorsedPieces(0, 1) != expectedCount {
+			t.Errorf("flush %d after a timed batch leaves %d endorsements in own events, expected %d", lab+1, node.CountEndorsedPieces(0, 1), expectedCount)
+		}
+	}
+}
+
 func TestCutOfTheLargestRosterCarriesEverythingInSeveralEvents(t *testing.T) {
 	c := newCluster(t, genesis.MaxMembers, 4, nil)
 	c.isLinked = func(int, int) bool { return false }

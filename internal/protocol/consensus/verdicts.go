@@ -32,8 +32,8 @@ type ownVerdicts struct {
 	primaryStripes, batchStripes availability.StripeSet
 	// batchStart is when the open batch got its first verdict that can resolve an update.
 	batchStart, lastBatch machine.Deadline
-	// isFlushed says that FlushVerdicts has ended the open batch.
-	isFlushed bool
+	// isFlushed says that FlushVerdicts has ended the open batch, and wasFlushed the same of the last one.
+	isFlushed, wasFlushed bool
 }
 
 func newOwnVerdicts(state *roundState, schedule *schedule, tally *verdictTally) *ownVerdicts {
@@ -125,10 +125,15 @@ func (r *Round) areVerdictsDue() bool {
 	}
 	own.batchStart.Arm(r.now)
 	overloadDelay := r.timing.OverloadBatchDelay(r.Load.GetLag(r.now))
+	lastBatch := own.lastBatch
 	if own.isFlushed {
 		overloadDelay = 0
+		// A batch that only its age has ended does not delay the one for which the round waits. Receivers follow two events at once.
+		if at, isSet := lastBatch.Get(); isSet && !own.wasFlushed {
+			lastBatch = machine.At(at - r.timing.EventGap())
+		}
 	}
-	if own.lastBatch.IsSet() && !r.checkOrArmTimerAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
+	if lastBatch.IsSet() && !r.checkOrArmTimerAfter(lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}
 	end, isClosed := r.GetGraceEnd()
@@ -143,7 +148,7 @@ func (r *Round) areVerdictsDue() bool {
 		horizon = end - r.now
 	}
 	budget := min(r.countRemainingEvents(), dag.MaxEndorsingEvents-r.getOwnTip().GetEndorsingEventCount())
-	return r.isPaced(own.lastBatch, budget, dag.MaxEndorsingEvents, horizon)
+	return r.isPaced(lastBatch, budget, dag.MaxEndorsingEvents, horizon)
 }
 
 // isBatchComplete reports whether no awaited update lacks this node's approval, or its endorsement of a primary stripe
@@ -170,7 +175,7 @@ func (own *ownVerdicts) fillVerdicts(draft *dag.Draft) {
 	own.unsent.RemoveAll(sendable)
 	own.batchStart.Clear()
 	own.lastBatch = machine.At(own.now)
-	own.batchStripes, own.isFlushed = 0, false
+	own.batchStripes, own.wasFlushed, own.isFlushed = 0, own.isFlushed, false
 	for stripe, endorsed := range own.endorsed {
 		participants := endorsed.Intersect(sendable)
 		if participants.RemoveAll(draft.SelfParent.GetEndorsed(stripe)); participants.IsEmpty() {
