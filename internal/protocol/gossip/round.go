@@ -227,7 +227,7 @@ func (r *Round) Ready() Ready {
 }
 
 func (r *Round) getBaseTick() time.Duration {
-	if phase := r.core.GetPhase(); phase == consensus.PhaseVoting || phase == consensus.PhaseDecided {
+	if r.cutAt.IsSet() {
 		return r.timing.VoteTick()
 	}
 	return r.timing.GossipTick()

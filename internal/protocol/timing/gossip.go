@@ -30,7 +30,7 @@ func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 
 // HedgeDelay is the time for which an announced item may be missing before its first request. It covers the ticks of a path: 40 ms.
 func (s Schedule) HedgeDelay() time.Duration { return s.GossipTick() + RoundTripUnit }
 
-// VoteTick replaces GossipTick from the own cut to the certificate, which is about ten hops in sequence: 5 ms.
+// VoteTick replaces GossipTick from the own cut on, because the certificates are about ten hops in sequence away: 5 ms.
 func (s Schedule) VoteTick() time.Duration { return max(s.GossipTick()/4, 2*time.Millisecond) }
 
 // preemptionInterval is the time for which Go's scheduler can delay the event loop on a host that is merely busy.
