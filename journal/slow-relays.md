@@ -33,7 +33,7 @@ Both together are within 0.1 s of flooding, for a fifth of its bytes. Neither ne
 
 | Case | Hedged requests alone | With second subscriptions | Rule |
 |---|---|---|---|
-| Links of about 8 Mbit/s, 300 nodes with updates | 1.03; 5.31 | 1.22; 6.20 | Only on links of n/3 Mbit/s or more |
+| Links of about 8 Mbit/s, 300 nodes with updates | 1.03; 5.31 | 1.22; 6.20 | Only on links of n/3 Mbit/s or more, and of n/15 from the cut on |
 | 61 nodes, of which 6 freeze; 0.30 s without that | 0.43 | 0.35 | Only above 145 full nodes. Among 19, they made a host with a 500th of the CPU speed sign its header 0.1 s later |
 
 A saturated node sheds both. That changes the figures above by at most 0.07 s, and protects networks in which all nodes are short of CPU.
@@ -42,3 +42,32 @@ A saturated node sheds both. That changes the figures above by at most 0.07 s, a
 Exempting progress notes changed nothing.
 
 **Wrong guess:** the longer tick of a lagging node. The median real node lags too little for it.
+
+## On real hosts
+
+600 nodes on 75 shared hosts, scaled by 16, whose links were too slow for second subscriptions. Other tenants took 39% of the busy time before, and 44% after. One run each:
+
+| Version | Own confirm | Local decision | Certificate | Gossip, MB | Items that got a hedged request |
+|---|---|---|---|---|---|
+| Before | 1.12 | 2.28 | 2.76 | 6.7 | |
+| Hedged requests | 0.67 | 1.38 | 1.99 | 7.1, for an eighth fewer events | 24% |
+
+A simulation with the same share of hedged requests has 200 nodes at 15% of the CPU speed, one event per second and node, and hosts that stall three times a second, for 40 ms at the median and up to 2 s:
+
+| Option | Cut to certificate | Gossip, MB | Hedged requests |
+|---|---|---|---|
+| No hedged requests | 1.60 | 1.22 | |
+| Hedged requests | 1.16 | 1.39 | 1,170 |
+| And a subscription returns to the shorter path when that announces first | 1.12 | 1.38 | 1,112 |
+| Or follows every hedged request, also one that loses | 1.16 | 1.49 | 1,298 |
+| Or the hedge delay is 160 ms longer before the cut | 1.20 | 1.29 | 583 |
+| **Or second subscriptions from the own cut on** | 0.94 | 1.49 | 1,001 |
+| Second subscriptions throughout | 0.91 | 1.91 | 422 |
+
+The link is idle after the cut, so slower links afford them then. Just above that threshold, with 300 nodes on 22 Mbit/s and no stall, they delay the model by 0.07 s.
+
+With `localnet` and 40 nodes on one machine, of which 15% are paused for a second at any time, the vote took 1.37 to 1.77 s before and 0.85 to 1.61 s after; the means of eight rounds are 1.54 and 1.07 s.
+With 150 nodes that saturate four cores, nothing is slower than the rest and hedging cannot gain. Three alternating pairs of runs took 17% longer with it, and a fourth 17% less, on a machine whose speed varied that much.
+
+**Failed:** trees that avoid relays with a low declared capacity. On links of 1.7 to 33 Mbit/s the vote took 1.65 to 1.74 s instead of 1.72, because hedged requests already move the subscriptions.
+**Not built:** more neighbours. By shortest paths alone, 32 instead of 16 shorten a layer by 6 to 11% when a link has the greater of its ends' delays, and by up to 3% between three compact sites.

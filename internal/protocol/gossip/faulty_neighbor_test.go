@@ -98,6 +98,8 @@ func TestHeaderSpreadsWithinTheMarginOfAConfirmation(t *testing.T) {
 			t.Run(fmt.Sprint(count, hasOneNeighbor), func(t *testing.T) {
 				honestCount := count - (count-1)/3
 				n := newNetworkWithScriptedNodes(t, count, honestCount)
+				// A faulty neighbour can attract the hedged request, so the repair alone must suffice.
+				n.discardsGaps = true
 				n.filter = func(from, to int, message []byte) []byte {
 					if hasOneNeighbor && from == 0 && to != 1 {
 						return nil
@@ -159,6 +161,7 @@ func TestHeaderNearTheDeadlineCrossesTwoHopsWithoutASubscription(t *testing.T) {
 func TestHeaderIsRepairedAtItsThirdHopWithinTheMarginOfAConfirmation(t *testing.T) {
 	const nodeCount, honestCount = 13, 9
 	n := newNetworkWithScriptedNodes(t, nodeCount, honestCount)
+	n.discardsGaps = true
 	n.filter = func(from, to int, message []byte) []byte {
 		if from < 2 && to != from+1 {
 			return nil

@@ -66,23 +66,12 @@ func (r *Round) getHedgeTime() (at time.Duration, ok bool) {
 	return max(r.gaps[0].announcedAt+r.timing.HedgeDelay(), r.nextFlush), true
 }
 
-// shedRedundancy cancels the hedged requests of a saturated node, and its backups on the present links. Further copies would only delay it.
-func (r *Round) shedRedundancy() {
-	if r.core.Load.GetLag(r.now) <= r.timing.StallLag {
-		return
-	}
-	r.gaps = nil
-	hasBackup := false
-	for _, p := range r.peers {
-		hasBackup = machine.Take(&p.mayBeBackup) || hasBackup
-	}
-	if hasBackup {
-		r.reselectUpstreams(func(route) bool { return false })
-	}
-}
-
 // sendHedgedRequests queues the requests that are due, and discards the leading gaps that are closed, so that they cause no tick.
+// A saturated node discards all.
 func (r *Round) sendHedgedRequests() {
+	if r.isSaturated() {
+		r.gaps = nil
+	}
 	for ; len(r.gaps) > 0; r.gaps = r.gaps[1:] {
 		oldest := r.gaps[0]
 		if !r.isGapOpen(oldest) {

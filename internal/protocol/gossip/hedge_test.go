@@ -1,12 +1,15 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // measureVote returns the time from the first cut to the last certificate. frozenCount nodes stop without warning at the first cut.
@@ -122,5 +125,29 @@ func TestSaturatedNodeSendsNoHedgedRequest(t *testing.T) {
 	n.announceNote(3, 1, 1, 2)
 	if n.RunFor(5 * time.Second); n.nodes[0].statistics.HedgedRequests > 0 || n.nodes[0].statistics.RepairRequests == 0 {
 		t.Errorf("the statistics are %+v, expected only the requests of a repair", n.nodes[0].statistics)
+	}
+}
+
+func TestBackupsStartAtTheCutOnSlowerLinksAndEndUnderSaturation(t *testing.T) {
+	const count = baseDegree*baseDegree + 2
+	n := newNetworkOf(t, testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes, file.Settings.LinkMbit = 1, count/10 }))
+	node := n.nodes[0]
+	n.adoptsDecisions = false
+	hasBackup := func() bool {
+		return slices.ContainsFunc(node.routes, func(route route) bool { return route.backup != nil })
+	}
+	if n.addBasePeers(0); hasBackup() {
+		t.Error("the node has a backup before its cut")
+	}
+	n.apply(0, func(node *testNode) {
+		table := slices.Repeat(certificate.Table{{Kind: certificate.Missing}}, count)
+		n.check(node.core.AdoptTrustedDecision(node.graph.NewDecisionWithPeriod(table, "", signing.Hash{}, 0, nil)))
+	})
+	if !hasBackup() {
+		t.Error("the node has no backup after its cut")
+	}
+	node.core.Load.FallbackLag = 2 * timing.Defaults.StallLag
+	if n.RunFor(time.Second); hasBackup() {
+		t.Error("the node has a backup although it is saturated")
 	}
 }

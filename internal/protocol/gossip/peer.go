@@ -17,7 +17,7 @@ type peer struct {
 	account *account
 	// isBase is false for a rotating neighbour, whose link is short-lived.
 	isBase bool
-	// mayBeBackup holds for a base neighbour on a fast link, in a network whose paths have several relays.
+	// mayBeBackup is the last result of canAffordBackup.
 	mayBeBackup bool
 	delays      []uint32 // Through this base neighbour to each creator.
 	// joined is set by the neighbour's handshake. Until then it may be in another round, so it is sent only a handshake.
@@ -72,7 +72,7 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		unsent: lattice.NewSet[int](streamCount), unannounced: lattice.NewSet[int](streamCount), unrequested: lattice.NewSet[int](streamCount),
 		requestCredit: requestCredit{requestedRuns: map[int]requestedRuns{}},
 	}
-	p.mayBeBackup = p.isBase && r.topology.isLarge() && r.canAffordBackup(id)
+	p.mayBeBackup = r.canAffordBackup(p)
 	r.updateDelays(p)
 	r.peers = append(r.peers, p)
 	r.peersByCreator[creator] = p

@@ -209,7 +209,11 @@ func (r *Round) Ready() Ready {
 		r.setTable(coreReady.Decision.Table)
 	}
 	r.signNotes()
+	r.cutAt.Merge(r.now, coreReady.Cut)
 	r.recordVoteProgress(&coreReady)
+	if coreReady.Cut || r.flushDue && r.isSaturated() {
+		r.reviewBackups()
+	}
 	if r.flushDue {
 		r.flush()
 	} else if hasOwnHeader {
@@ -235,7 +239,6 @@ func (r *Round) getBaseTick() time.Duration {
 
 func (r *Round) flush() {
 	r.updateRepairTimeout()
-	r.shedRedundancy()
 	r.sendHedgedRequests()
 	r.expireRepairs()
 	r.discardCompletedRepairs()

@@ -15,7 +15,7 @@ type route struct {
 	upstream *peer // nil for this node's own items and while it has no neighbour.
 	// repaired is set if upstream was chosen because it delivered, and not by its delay in the Topology.
 	repaired bool
-	// backup is a second subscription, so that one slow relay delays nothing. It may be nil.
+	// backup is a second subscription, or nil.
 	backup *peer
 }
 
@@ -69,30 +69,6 @@ func (r *Round) setUpstream(creator genesis.Creator, p *peer, repaired bool) {
 		route.upstream, route.repaired = p, repaired
 	}
 	r.updateBackup(creator)
-}
-
-// minBackupMbitPerNode is the capacity, per full node, from which a second copy of a round's gossip takes under 0.2 s of a link.
-const minBackupMbitPerNode = 1.0 / 3
-
-// canAffordBackup reports whether the link to neighbor may carry second copies. On a slower one they cost more than a hedged request.
-func (r *Round) canAffordBackup(neighbor genesis.Participant) bool {
-	return min(r.config.CapacityMbit(neighbor), r.config.CapacityMbit(r.config.FullNodes[r.self])) >= minBackupMbitPerNode*float64(r.creatorCount)
-}
-
-// updateBackup subscribes to a creator whose items pass a relay at the best-ranked further neighbour (journal/slow-relays.md).
-func (r *Round) updateBackup(creator genesis.Creator) {
-	route := &r.routes[creator]
-	isRelayed := route.upstream != nil && route.upstream.creator != creator
-	var best *peer
-	for _, p := range r.peers {
-		if isRelayed && p.mayBeBackup && p != route.upstream && (best == nil || r.rankUpstream(p, creator) < r.rankUpstream(best, creator)) {
-			best = p
-		}
-	}
-	if best != route.backup {
-		r.moveSubscription(creator, route.backup, best)
-		route.backup = best
-	}
 }
 
 // moveSubscription tells previous and p, which may be nil, that the route of creator changes.

@@ -20,7 +20,6 @@ type Statistics struct {
 func (r *Round) GetStatistics() Statistics { return r.statistics }
 
 func (r *Round) recordVoteProgress(ready *consensus.Ready) {
-	r.cutAt.Merge(r.now, ready.Cut)
 	cutAt, hasCut := r.cutAt.Get()
 	s := &r.statistics
 	if !hasCut || s.CertificateDelay > 0 {
