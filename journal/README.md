@@ -43,6 +43,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [slow-relays](slow-relays.md) | Hedged requests and second subscriptions, so that a layer of the vote waits for no slow relay |
 | [control-plane-cost](control-plane-cost.md) | The cost of the control plane |
 | [event-loop-cost](event-loop-cost.md) | The cost of the event loop |
+| [node-cpu-time](node-cpu-time.md) | The CPU time of a real node, per byte and per message |
 | [signature-checks](signature-checks.md) | Signature checks in vector lanes |
 | [currency](currency.md) | Knowing that a node is current |
 | [slow-or-stalled](slow-or-stalled.md) | A slow round is not a stalled one |
