@@ -18,7 +18,7 @@ In round 2 of the test, with fsyncs of 1, 2, 3, 4 and 5 s, node 0 has the decisi
 | Of the WAL for the decision | None. The archive has the decision before anything depends on it |
 | Of the chunk file's directory, before the trainer saw the model | In the background |
 
-Real processes, 7 full and 2 light nodes, the delay on the full nodes only, one run each:
+Real processes, 7 full and 2 light nodes, the delay on the full nodes only, one run each. The later code also has the other changes of that time.
 
 | Fsync; period | Before | After |
 |---|---|---|
@@ -31,4 +31,4 @@ at 5 s a model is up to 15 s late, and at 3 s with a period of 30 s the light la
 
 **Not built:** an event loop that goes on during an fsync. Gossip, the signer and the reveal of keys all read the DAG, and each would have to ignore the own events that are not yet durable.
 
-**Test.** `TestDecisionIsTimelyWithSlowFsyncsOnAllFullNodes` allows no violation at 1 s, which is the floor, and at 5 s only a late decision. `TestReceivedSegmentsAreSyncedBeforeTheirAudit` shows the first change.
+**Test.** `TestDecisionIsTimelyWithSlowFsyncsOnAllFullNodes` allows no violation at 1 s, which is the floor, and at 5 s only a late decision. `TestReceivedSegmentsAreSyncedBeforeTheirAudit` and `TestDecisionAfterTheDeadlineNeedsNoFsyncOfTheWAL` show the first two changes.

@@ -251,6 +251,24 @@ func TestRestoreFromEveryPrefix(t *testing.T) {
 	}
 }
 
+// The archive makes a decision durable. Only the deadline that it implies needs the WAL.
+func TestDecisionAfterTheDeadlineNeedsNoFsyncOfTheWAL(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	c.publish(4)
+	decision := c.runToDecision(time.Second)
+	round := New(c.nodes[0].options)
+	if err := round.Restore([][]byte{{recordDeadline}}); err != nil {
+		t.Fatal(err)
+	}
+	round.Ready()
+	if err := round.AdoptDecision(decision); err != nil {
+		t.Fatal(err)
+	}
+	if ready := round.Ready(); ready.Decision == nil || ready.MustSync {
+		t.Errorf("Ready is %+v, expected a Decision without MustSync", ready)
+	}
+}
+
 func TestAdoptDecision(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.publish(4)
