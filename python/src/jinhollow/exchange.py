@@ -327,7 +327,7 @@ class WeightExchange:
             for index in indexes:
                 saved[index] = held[index] = self._snapshot if index == indexes[0] else HostFile()
                 for piece in self._list_own_pieces(index):
-                    saved[index].write_piece(piece, piece.read_shard(self._replicas.select_shard(piece, shards)))
+                    saved[index].write_piece(piece, self._read_values(piece, shards, is_temporary=True))
                 if any(piece.spec.has_master for piece in self.fragments[index].pieces):
                     held[index] = HostFile()
                     self._copy_fragment(index, held[index])
@@ -338,9 +338,9 @@ class WeightExchange:
         self._control.raise_deferred_error()
         assert restore_masters
         restores = [
-            _Write(piece, saved[index]) for index, fragment in enumerate(self.fragments) for piece in fragment.pieces
+            _Write(piece, saved[index]) for index, fragment in enumerate(self.fragments) for piece in fragment.batches
         ]
-        swaps = [_Write(piece, self._bases[index]) for index in indexes for piece in self.fragments[index].pieces]
+        swaps = [_Write(piece, self._bases[index]) for index in indexes for piece in self.fragments[index].batches]
         self._job = _Job(restores, is_temporary=True)
         self._run_job(_Job(swaps, is_temporary=True))
         others = {
@@ -365,7 +365,7 @@ class WeightExchange:
         return {key: locate_shard(tensor)[0] for key, tensor in tensors.items() if key in self._replicas.holders}
 
     def _list_own_pieces(self, index: int) -> Iterator[Piece]:
-        for piece in self.fragments[index].pieces:
+        for piece in self.fragments[index].batches:
             if piece.ranks[0] == self._control.rank:
                 watcher.record_progress()
                 yield piece
@@ -378,11 +378,21 @@ class WeightExchange:
         pieces = (piece for index in range(len(self.fragments)) for piece in self._list_own_pieces(index))
         self._rounded_pieces.update(filter(self._lacks_master, pieces))
 
-    def _read_piece(self, piece: Piece, shard: torch.Tensor, base: Copy) -> torch.Tensor:
-        """Return `base` plus the training since its load. The result may be a view of `shard`."""
-        values = self._masters.read_piece(piece, shard)
+    def _read_values(self, piece: Piece, shards: Tensors, *, is_temporary: bool = False) -> torch.Tensor:
+        """The result may be a view of a shard. With `is_temporary`, it lacks the digits of the master weights."""
+        if piece.members:
+            values = get_scratch("batch", piece.element_count, piece.dtype, shards[piece.key].device)
+            for member, part in _split_batch(piece, values):
+                part.copy_(member.read_shard(self._replicas.select_shard(member, shards)))
+            return values
+        shard = self._replicas.select_shard(piece, shards)
+        return piece.read_shard(shard) if is_temporary else self._masters.read_piece(piece, shard)
+
+    def _read_piece(self, piece: Piece, shards: Tensors, base: Copy) -> torch.Tensor:
+        """Return `base` plus the training since its load. The result may be a view of a shard."""
+        values = self._read_values(piece, shards)
         is_rounded = piece in self._rounded_pieces or self._lacks_master(piece)
-        return values + _compute_rounding_error(piece, base, shard.device) if is_rounded else values
+        return values + _compute_rounding_error(piece, base, values.device) if is_rounded else values
 
     def _get_last_bases(self) -> list[HostFile]:
         return self._skipped_loads[-1].bases if self._skipped_loads else self._bases
@@ -394,7 +404,7 @@ class WeightExchange:
             if self._held_copies:
                 values = self._held_copies[index].read_piece(piece).clone()
             else:
-                values = self._read_piece(piece, self._replicas.select_shard(piece, shards), self._bases[index])
+                values = self._read_piece(piece, shards, self._bases[index])
             for write in (load.writes[piece] for load in self._skipped_loads if piece in load.writes):
                 if write.origin and supports_arithmetic(values):
                     values = _rebase_piece(piece, values, write.origin, write.source).clone()
@@ -565,7 +575,7 @@ class WeightExchange:
             origin: Copy | None = self.transfers.snapshot if source == Source.STEPS_SINCE_SNAPSHOT else None
             origin = previous_bases[index] if source == Source.STEPS_SINCE_PREVIOUS_BASE else origin
             previous_base = previous_bases[index] if origin else None
-            pieces = [] if source == Source.OWN else self.fragments[index].pieces
+            pieces = [] if source == Source.OWN else self.fragments[index].batches
             writes |= {piece: _Write(piece, copy, origin, bases[index], previous_base) for piece in pieces}
         return _PlannedLoad(writes, bases)
 
@@ -584,22 +594,19 @@ class WeightExchange:
     def _write_pieces(self, job: _Job) -> None:
         self._replicas.reshard()
         tensors = self.tensors.get_tensors(self.tensors.shared | self.tensors.frozen)
-        for key in tensors.keys() & {write.piece.key for write in job.writes}:
+        for key in tensors.keys() & {one.key for write in job.writes for one in write.piece.members or [write.piece]}:
             remove_internal_overlap(tensors[key])
         shards = self._get_shards()
 
-        def read_values(piece: Piece) -> torch.Tensor:
-            shard = self._replicas.select_shard(piece, shards)
-            return piece.read_shard(shard) if job.is_temporary else self._masters.read_piece(piece, shard)
-
         def write_values(piece: Piece, values: torch.Tensor) -> None:
-            shard = self._replicas.select_shard(piece, shards)
-            self._masters.write_piece(piece, shard, values, is_temporary=job.is_temporary)
+            for member, part in _split_batch(piece, values) if piece.members else [(piece, values)]:
+                shard = self._replicas.select_shard(member, shards)
+                self._masters.write_piece(member, shard, part, is_temporary=job.is_temporary)
 
         def write_piece(index: int, write: _Write) -> None:
             piece, shard = write.piece, shards[write.piece.key]
             if write.origin and write.previous_base and supports_arithmetic(shard) and job.result is None:
-                values = self._read_piece(piece, self._replicas.select_shard(piece, shards), write.previous_base)
+                values = self._read_piece(piece, shards, write.previous_base)
                 job.result = _rebase_piece(piece, values, write.origin, write.source)
             error = None
             if write.base and self._lacks_master(piece):
@@ -615,8 +622,13 @@ class WeightExchange:
             watcher.record_progress()
             if (piece := write.piece).ranks[0] == self._control.rank and index >= job.done_count:
                 self._control.call_deferred(write_piece, index, write)
-            self._replicas.broadcast_piece(piece, partial(read_values, piece), partial(write_values, piece))
+            read_values = partial(self._read_values, piece, shards, is_temporary=job.is_temporary)
+            self._replicas.broadcast_piece(piece, read_values, partial(write_values, piece))
         self._control.raise_deferred_error()
+
+
+def _split_batch(batch: Piece, values: torch.Tensor) -> Iterator[tuple[Piece, torch.Tensor]]:
+    return zip(batch.members, values.split([member.element_count for member in batch.members]), strict=True)
 
 
 def _compute_rounding_error(piece: Piece, base: Copy, device: torch.device) -> torch.Tensor:

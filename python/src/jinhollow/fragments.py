@@ -10,7 +10,7 @@ Every rank computes the same map. It refers to no module, so any thread may use 
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -24,7 +24,8 @@ from jinhollow.tensors import Box, allow_inplace_update, get_scratch
 
 BLOCK_ELEMENTS = 1 << 20
 """The size of a block, unless one row is larger."""
-
+# Up to this size, the calls for a piece take longer than the further copy for a batch.
+_MAX_BATCHED_ELEMENTS = 1 << 16
 
 Holders = Mapping[Box, Sequence[int]]
 """The ranks that have each shard of a tensor. The first one owns it: it keeps the copies and does the transfers."""
@@ -41,6 +42,8 @@ class Piece:
     """Of its bytes in the owner's copies of the fragment."""
     locate: Callable[[], tuple[Indexes, Indexes]]
     """Returns its indexes in the shard and in the block. Irregular ones would take too much memory to keep."""
+    members: Sequence["Piece"] = ()
+    """If any, this is a batch of small pieces that are adjacent in the copies. It has the key of the first, and no shard."""
 
     @property
     def dtype(self) -> torch.dtype:
@@ -126,6 +129,8 @@ class Fragment:
                     "found the run with save_model or `genesis create --tie`, which store a tied tensor once"
                 )
             self.blocks[name] = loaded_blocks[identity]
+        self.batches = _merge_pieces(self.pieces)
+        """Like `pieces`, but with batches in place of their members."""
 
     def _add_block(self, elements: range, parts: list[Part], holders: Mapping[str, Holders]) -> Block:
         block = Block(elements, [])
@@ -141,6 +146,34 @@ class Fragment:
                     block.pieces.append(piece)
         self.pieces += block.pieces
         return block
+
+
+def _is_batchable(piece: Piece) -> bool:
+    is_plain = piece.spec.kind == Kind.TRAINED and not piece.spec.has_master
+    return is_plain and piece.element_count <= _MAX_BATCHED_ELEMENTS
+
+
+def _can_extend_batch(members: Sequence[Piece], piece: Piece) -> bool:
+    first, byte_range = members[0], piece.byte_range
+    is_adjacent = members[-1].byte_range.stop == byte_range.start and first.dtype == piece.dtype
+    has_room = byte_range.stop - first.offset <= BLOCK_ELEMENTS * piece.dtype.itemsize
+    return is_adjacent and has_room and _is_batchable(first) and _is_batchable(piece)
+
+
+def _merge_pieces(pieces: Sequence[Piece]) -> list[Piece]:
+    groups: list[list[Piece]] = []
+    last_groups: dict[tuple[int, ...], list[Piece]] = {}  # by ranks
+    for piece in pieces:
+        if not ((group := last_groups.get(tuple(piece.ranks))) and _can_extend_batch(group, piece)):
+            groups.append(group := [])
+            last_groups[tuple(piece.ranks)] = group
+        group.append(piece)
+    return [
+        replace(group[0], element_count=sum(one.element_count for one in group), members=group)
+        if group[1:]
+        else group[0]
+        for group in groups
+    ]
 
 
 def read_rows(entries: Sequence[Any]) -> dict[str, range]:
