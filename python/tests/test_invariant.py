@@ -178,6 +178,10 @@ def tie_parameters(job: Job) -> None:
     job.model[2].bias = job.model[0].bias
 
 
+def alias_parameters(job: Job) -> None:
+    job.model.table.data = job.model[2].bias.data[:8]
+
+
 def add_foreign_parameter(job: Job) -> None:
     job.optimizer.add_param_group({"params": [nn.Parameter(torch.ones(7))]})
 
@@ -199,6 +203,7 @@ def test_changed_module_is_refused_before_publishing(start_network: StartNetwork
         (replace_parameter, "'4.bias' was removed, replaced, tied or resized"),
         (resize_parameter, "'table' was removed, replaced, tied or resized"),
         (tie_parameters, "'2.bias' was removed, replaced, tied or resized"),
+        (alias_parameters, "shares memory with"),
         (add_foreign_parameter, r"shape \[7\] that is not in the module"),
         (lambda job: job.model.register_buffer("extra", torch.ones(1)), r"local=\['extra'\]"),
         (lambda job: job.model.register_buffer("mask", None), "'mask' was removed"),

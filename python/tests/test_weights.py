@@ -24,7 +24,7 @@ from jinhollow.encoding import read_tensors
 from jinhollow.fragments import Fragment, list_all_rows
 from jinhollow.indexes import compress_indexes, compress_mask, write_elements
 from jinhollow.names import Part, Source
-from jinhollow.tensors import Box, Tensors, locate_shard
+from jinhollow.tensors import Box, Tensors, are_finite, locate_shard
 from jinhollow.transfers import Transfers
 
 pytestmark = pytest.mark.quick
@@ -50,6 +50,37 @@ def compute_update(model: nn.Module, base: Tensors, ties: dict[str, str] | None 
         transfers.snapshot.write_piece(piece, piece.read_shard(tensors[piece.key].detach()))
     downloaded = transfers.download_fragment(0, io.BytesIO(safetensors.torch.save(base)))
     return safetensors.torch.load(bytes(transfers.encode_update(1, 0, downloaded, {})))
+
+
+def test_batches_cover_adjacent_small_pieces_of_same_ranks() -> None:
+    generator, specs, holders = random.Random(0), {}, {}
+    for index in range(2000):
+        key, is_varied = f"{index:04}", index >= 600
+        size = generator.choice([8, 8, 8, 3, 1 << 16, 1 << 17]) if is_varied else 8
+        variants = [{"dtype": torch.bfloat16}, {"has_master": True}, {"kind": Kind.AVERAGED}, *[{}] * 9]
+        spec = TensorSpec(torch.Size([size]), torch.float32, Kind.TRAINED)
+        specs[key] = spec._replace(**generator.choice(variants)) if is_varied else spec
+        holders[key] = {Box((0,), (size,), (size,)): generator.choice([[0], [0, 1], [1]]) if is_varied else [0]}
+    declaration = Declaration({key: Source(list(spec.shape), [Part(key)]) for key, spec in specs.items()}, specs)
+    fragment = Fragment(declaration, holders, list_all_rows(declaration), set(Kind))
+
+    assert sorted(piece.key for batch in fragment.batches for piece in batch.members or [batch]) == list(specs)
+    assert [len(batch.members) for batch in fragment.batches[:2]] == [256, 256]
+    for batch in filter(lambda batch: batch.members, fragment.batches):
+        starts, stops = zip(*((one.byte_range.start, one.byte_range.stop) for one in batch.members), strict=True)
+        assert (*starts, batch.byte_range.stop) == (batch.offset, *stops)
+        for member in batch.members:
+            assert (member.ranks, member.dtype, member.spec.kind) == (batch.ranks, batch.dtype, Kind.TRAINED)
+            assert member.element_count <= 1 << 16 and not member.spec.has_master
+
+
+@pytest.mark.parametrize("size", [1, 5000])
+@pytest.mark.parametrize("index", [None, 0, 255, 256, 299])
+def test_any_nonfinite_tensor_is_found_among_many(size: int, index: int | None) -> None:
+    tensors = [torch.full([size], 3e38) for _ in range(300)]
+    if index is not None:
+        tensors[index][-1] = torch.nan
+    assert are_finite([torch.ones((), dtype=torch.bfloat16), torch.arange(3), *tensors]) == (index is None)
 
 
 def draw_parts(generator: random.Random, module: torch.Tensor) -> tuple[torch.Tensor, Part]:

@@ -22,6 +22,7 @@ from jinhollow.names import Source, match_names
 from jinhollow.recipe import list_base_tensors
 from jinhollow.tensors import (
     References,
+    describe_layout,
     find_aliased_keys,
     find_unique_references,
     get_shape,
@@ -163,6 +164,7 @@ class DeclaredTensors:
             key: reference.tensor for key, reference in (self.shared | self.frozen).items() if not reference.is_buffer
         }
         self._known_references = set(find_unique_references(model).values())
+        self._checked_layout, self._present_ids = list[object](), set[int]()
 
     def list_trained_parameters(self) -> dict[str, torch.Tensor]:
         """Return, in the module's order, those that only a step may change. A forward pass applies max_norm in place."""
@@ -179,6 +181,25 @@ class DeclaredTensors:
 
     def check_module(self, trained_parameters: Iterable[torch.Tensor]) -> None:
         """Raise ModelMismatchError if a tensor has become undeclared, or the optimizer trains one that it must not."""
+        if (layout := describe_layout(self._model)) != self._checked_layout:
+            self._present_ids, self._checked_layout = self._check_layout(), layout
+        # A founder's include_frozen=False makes tensors local that no lab is meant to train.
+        frozen_keys = {id(tensor): key for key, tensor in self.get_tensors(self.frozen | self._genesis_local).items()}
+        for parameter in trained_parameters:
+            key = frozen_keys.get(id(parameter), "")
+            if key and (key not in self._table_keys or parameter.grad is not None):
+                raise ModelMismatchError(
+                    f"the optimizer trains tensor {key!r}, which this run does not train; "
+                    f"call requires_grad_(False) on it, or pass local=[{key!r}] to train this lab's own copy"
+                )
+            if id(parameter) not in self._present_ids:
+                raise ModelMismatchError(
+                    f"the optimizer trains a tensor of shape {list(parameter.shape)} that is not in the module; create "
+                    "the optimizer after replacing or sharding parameters, or pass master_weights if it has copies"
+                )
+
+    def _check_layout(self) -> set[int]:
+        """Return the IDs of the module's tensors, unless check_module must raise for one of them."""
         present, specs = find_unique_references(self._model), self.declaration.specs
         present_references = set(present.values())
         for key, reference in (self.shared | self.frozen).items():
@@ -194,21 +215,7 @@ class DeclaredTensors:
             if new_keys:
                 raise ModelMismatchError(_describe_undeclared(new_keys, present.keys() - new_keys))
         check_shared_memory(self.shared)
-        # A founder's include_frozen=False makes tensors local that no lab is meant to train.
-        frozen_keys = {id(tensor): key for key, tensor in self.get_tensors(self.frozen | self._genesis_local).items()}
-        present_ids = {id(reference.tensor) for reference in present_references}
-        for parameter in trained_parameters:
-            key = frozen_keys.get(id(parameter), "")
-            if key and (key not in self._table_keys or parameter.grad is not None):
-                raise ModelMismatchError(
-                    f"the optimizer trains tensor {key!r}, which this run does not train; "
-                    f"call requires_grad_(False) on it, or pass local=[{key!r}] to train this lab's own copy"
-                )
-            if id(parameter) not in present_ids:
-                raise ModelMismatchError(
-                    f"the optimizer trains a tensor of shape {list(parameter.shape)} that is not in the module; create "
-                    "the optimizer after replacing or sharding parameters, or pass master_weights if it has copies"
-                )
+        return {id(reference.tensor) for reference in present_references}
 
     def _declare_stage(self, stage: nn.Module) -> None:
         references, manifest = find_unique_references(stage), self._manifest

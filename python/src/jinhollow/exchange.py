@@ -16,7 +16,7 @@ from jinhollow.copies import Copy, HostBuffer, HostFile, StorageError
 from jinhollow.declarations import DeclaredTensors, Kind, Manifest, merge_declarations
 from jinhollow.errors import ApiError, ModelMismatchError, UnsupportedError
 from jinhollow.evaluation import enter_evaluation_mode, find_rescaling_modules, undo_rescaling
-from jinhollow.fragments import Fragment, Piece, list_all_rows, read_rows
+from jinhollow.fragments import Fragment, Piece, list_all_rows, read_rows, split_values
 from jinhollow.local import LocalTensors
 from jinhollow.masters import MASTER_WEIGHTS_ADVICE, MasterLookup, MasterWeights, is_builtin
 from jinhollow.messages import Round
@@ -27,9 +27,10 @@ from jinhollow.replication import ReplicaCheck, check_layouts
 from jinhollow.reporter import logger
 from jinhollow.tensors import (
     Tensors,
+    are_finite,
+    get_local_shard,
     get_scratch,
     is_finite,
-    locate_shard,
     remove_internal_overlap,
     supports_arithmetic,
 )
@@ -260,7 +261,7 @@ class WeightExchange:
         return bool(self._held_copies) or not (self._job.writes or self._monitor.has_changed())
 
     def has_nonfinite_weights(self) -> bool:
-        return not self._held_copies and not all(map(is_finite, self.tensors.list_trained_parameters().values()))
+        return not self._held_copies and not are_finite(self.tensors.list_trained_parameters().values())
 
     def skip_load(self, load: Load) -> None:
         """Make read_snapshot return what it would after `load`."""
@@ -323,18 +324,18 @@ class WeightExchange:
         saved: list[Copy] = list(self._bases)
         held = list(saved)
 
-        def save_fragments(shards: Tensors) -> Callable[[], None]:
+        def save_fragments(tensors: Tensors) -> Callable[[], None]:
             for index in indexes:
                 saved[index] = held[index] = self._snapshot if index == indexes[0] else HostFile()
                 for piece in self._list_own_pieces(index):
-                    saved[index].write_piece(piece, self._read_values(piece, shards, is_temporary=True))
+                    saved[index].write_piece(piece, self._read_values(piece, tensors, is_temporary=True))
                 if any(piece.spec.has_master for piece in self.fragments[index].pieces):
                     held[index] = HostFile()
                     self._copy_fragment(index, held[index])
             pieces = (piece for fragment in self.fragments for piece in fragment.pieces)
             return self._masters.save_pieces(piece for piece in pieces if self._control.rank in piece.ranks)
 
-        restore_masters = self._control.call_deferred(save_fragments, self._get_shards())
+        restore_masters = self._control.call_deferred(save_fragments, self._get_loaded_tensors())
         self._control.raise_deferred_error()
         assert restore_masters
         restores = [
@@ -360,9 +361,8 @@ class WeightExchange:
     def _get_shared_tensors(self) -> Tensors:
         return self.tensors.get_tensors(self.tensors.shared)
 
-    def _get_shards(self) -> Tensors:
-        tensors = self.tensors.get_tensors(self.tensors.shared | self.tensors.frozen)
-        return {key: locate_shard(tensor)[0] for key, tensor in tensors.items() if key in self._replicas.holders}
+    def _get_loaded_tensors(self) -> Tensors:
+        return self.tensors.get_tensors(self.tensors.shared | self.tensors.frozen)
 
     def _list_own_pieces(self, index: int) -> Iterator[Piece]:
         for piece in self.fragments[index].batches:
@@ -378,19 +378,19 @@ class WeightExchange:
         pieces = (piece for index in range(len(self.fragments)) for piece in self._list_own_pieces(index))
         self._rounded_pieces.update(filter(self._lacks_master, pieces))
 
-    def _read_values(self, piece: Piece, shards: Tensors, *, is_temporary: bool = False) -> torch.Tensor:
+    def _read_values(self, piece: Piece, tensors: Tensors, *, is_temporary: bool = False) -> torch.Tensor:
         """The result may be a view of a shard. With `is_temporary`, it lacks the digits of the master weights."""
         if piece.members:
-            values = get_scratch("batch", piece.element_count, piece.dtype, shards[piece.key].device)
-            for member, part in _split_batch(piece, values):
-                part.copy_(member.read_shard(self._replicas.select_shard(member, shards)))
+            values = get_scratch("batch", piece.element_count, piece.dtype, get_local_shard(tensors[piece.key]).device)
+            for member, part in split_values(piece.members, values):
+                part.copy_(member.read_shard(self._replicas.select_shard(member, tensors)))
             return values
-        shard = self._replicas.select_shard(piece, shards)
+        shard = self._replicas.select_shard(piece, tensors)
         return piece.read_shard(shard) if is_temporary else self._masters.read_piece(piece, shard)
 
-    def _read_piece(self, piece: Piece, shards: Tensors, base: Copy) -> torch.Tensor:
+    def _read_piece(self, piece: Piece, tensors: Tensors, base: Copy) -> torch.Tensor:
         """Return `base` plus the training since its load. The result may be a view of a shard."""
-        values = self._read_values(piece, shards)
+        values = self._read_values(piece, tensors)
         is_rounded = piece in self._rounded_pieces or self._lacks_master(piece)
         return values + _compute_rounding_error(piece, base, values.device) if is_rounded else values
 
@@ -399,12 +399,12 @@ class WeightExchange:
 
     def _copy_fragment(self, index: int, target: Copy) -> bool:
         """Write the trained values after all skipped loads, and report whether a parameter differs from its base."""
-        shards, base, has_changed = self._get_shards(), self._get_last_bases()[index], False
+        tensors, base, has_changed = self._get_loaded_tensors(), self._get_last_bases()[index], False
         for piece in self._list_own_pieces(index):
             if self._held_copies:
                 values = self._held_copies[index].read_piece(piece).clone()
             else:
-                values = self._read_piece(piece, shards, self._bases[index])
+                values = self._read_piece(piece, tensors, self._bases[index])
             for write in (load.writes[piece] for load in self._skipped_loads if piece in load.writes):
                 if write.origin and supports_arithmetic(values):
                     values = _rebase_piece(piece, values, write.origin, write.source).clone()
@@ -421,7 +421,7 @@ class WeightExchange:
         if self._step_time is None:  # The first step has longer, since it may include a compilation.
             self._step_time = time.monotonic() + self._stall_seconds
         is_overdue = time.monotonic() - self._step_time > self._stall_seconds
-        is_stalled = is_overdue or not all(map(is_finite, trained.values()))
+        is_stalled = is_overdue or not are_finite(trained.values())
         if self._replicas.is_complete:  # Replicas may make different numbers of forward passes.
             is_stalled = is_stalled and self._control.meet_ranks(_MEETING_SECONDS)
         if not (is_stalled if self._replicas.is_complete else self._control.find_maximum(is_stalled)):
@@ -593,20 +593,19 @@ class WeightExchange:
     @torch.no_grad()
     def _write_pieces(self, job: _Job) -> None:
         self._replicas.reshard()
-        tensors = self.tensors.get_tensors(self.tensors.shared | self.tensors.frozen)
+        tensors = self._get_loaded_tensors()
         for key in tensors.keys() & {one.key for write in job.writes for one in write.piece.members or [write.piece]}:
             remove_internal_overlap(tensors[key])
-        shards = self._get_shards()
 
         def write_values(piece: Piece, values: torch.Tensor) -> None:
-            for member, part in _split_batch(piece, values) if piece.members else [(piece, values)]:
-                shard = self._replicas.select_shard(member, shards)
+            for member, part in split_values(piece.members, values) if piece.members else [(piece, values)]:
+                shard = self._replicas.select_shard(member, tensors)
                 self._masters.write_piece(member, shard, part, is_temporary=job.is_temporary)
 
         def write_piece(index: int, write: _Write) -> None:
-            piece, shard = write.piece, shards[write.piece.key]
+            piece, shard = write.piece, get_local_shard(tensors[write.piece.key])
             if write.origin and write.previous_base and supports_arithmetic(shard) and job.result is None:
-                values = self._read_piece(piece, shards, write.previous_base)
+                values = self._read_piece(piece, tensors, write.previous_base)
                 job.result = _rebase_piece(piece, values, write.origin, write.source)
             error = None
             if write.base and self._lacks_master(piece):
@@ -622,13 +621,9 @@ class WeightExchange:
             watcher.record_progress()
             if (piece := write.piece).ranks[0] == self._control.rank and index >= job.done_count:
                 self._control.call_deferred(write_piece, index, write)
-            read_values = partial(self._read_values, piece, shards, is_temporary=job.is_temporary)
+            read_values = partial(self._read_values, piece, tensors, is_temporary=job.is_temporary)
             self._replicas.broadcast_piece(piece, read_values, partial(write_values, piece))
         self._control.raise_deferred_error()
-
-
-def _split_batch(batch: Piece, values: torch.Tensor) -> Iterator[tuple[Piece, torch.Tensor]]:
-    return zip(batch.members, values.split([member.element_count for member in batch.members]), strict=True)
 
 
 def _compute_rounding_error(piece: Piece, base: Copy, device: torch.device) -> torch.Tensor:

@@ -9,7 +9,7 @@ Every rank computes the same map. It refers to no module, so any thread may use 
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -26,6 +26,8 @@ BLOCK_ELEMENTS = 1 << 20
 """The size of a block, unless one row is larger."""
 # Up to this size, the calls for a piece take longer than the further copy for a batch.
 _MAX_BATCHED_ELEMENTS = 1 << 16
+# The views of more members would outlive the young garbage collections, and so start full ones.
+_MAX_MEMBER_COUNT = 256
 
 Holders = Mapping[Box, Sequence[int]]
 """The ranks that have each shard of a tensor. The first one owns it: it keeps the copies and does the transfers."""
@@ -67,11 +69,16 @@ class Piece:
 
     def read_shard(self, shard: torch.Tensor) -> torch.Tensor:
         """Return a vector, which may be a view of `shard`."""
+        if self._is_whole(shard):
+            return shard.view(-1)
         rows, indexes = self._select_rows(shard)
         return read_elements(rows.contiguous(), indexes)
 
     def write_shard(self, shard: torch.Tensor, values: torch.Tensor, *, non_blocking: bool = False) -> None:
         with allow_inplace_update(shard):
+            if self._is_whole(shard):
+                shard.view(-1).copy_(values, non_blocking=non_blocking)
+                return
             rows, indexes = self._select_rows(shard)
             contiguous = rows.contiguous()
             if isinstance(indexes, slice):
@@ -80,6 +87,9 @@ class Piece:
                 write_elements(contiguous, indexes, values.to(shard.device))
             if contiguous is not rows:
                 rows.copy_(contiguous)
+
+    def _is_whole(self, shard: torch.Tensor) -> bool:
+        return shard.numel() == self.element_count and shard.is_contiguous() and isinstance(self.locate()[0], slice)
 
     def _select_rows(self, shard: torch.Tensor) -> tuple[torch.Tensor, Indexes]:
         if shard.is_contiguous() or not isinstance(indexes := self.locate()[0], slice):
@@ -148,6 +158,11 @@ class Fragment:
         return block
 
 
+def split_values(pieces: Sequence[Piece], values: torch.Tensor) -> Iterator[tuple[Piece, torch.Tensor]]:
+    """Yield each piece with its view of `values`, a vector that has the elements of all."""
+    return zip(pieces, values.split_with_sizes([piece.element_count for piece in pieces]), strict=True)
+
+
 def _is_batchable(piece: Piece) -> bool:
     is_plain = piece.spec.kind == Kind.TRAINED and not piece.spec.has_master
     return is_plain and piece.element_count <= _MAX_BATCHED_ELEMENTS
@@ -157,7 +172,9 @@ def _can_extend_batch(members: Sequence[Piece], piece: Piece) -> bool:
     first, byte_range = members[0], piece.byte_range
     is_adjacent = members[-1].byte_range.stop == byte_range.start and first.dtype == piece.dtype
     has_room = byte_range.stop - first.offset <= BLOCK_ELEMENTS * piece.dtype.itemsize
-    return is_adjacent and has_room and _is_batchable(first) and _is_batchable(piece)
+    return (
+        is_adjacent and has_room and len(members) < _MAX_MEMBER_COUNT and _is_batchable(first) and _is_batchable(piece)
+    )
 
 
 def _merge_pieces(pieces: Sequence[Piece]) -> list[Piece]:

@@ -17,7 +17,7 @@ from jinhollow.errors import UnsupportedError
 from jinhollow.masters import is_builtin
 from jinhollow.reporter import logger
 from jinhollow.scalers import OverflowCounter, register_scaler_hook
-from jinhollow.tensors import HostCopy, get_local_shard, get_shape, is_finite
+from jinhollow.tensors import HostCopy, are_finite, get_local_shard, get_shape
 from jinhollow.termination import watcher
 
 # An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
@@ -112,7 +112,9 @@ class Optimizers:
 
     def reset_nonfinite_state(self) -> int:
         """Reset the state of each parameter for which a plain tensor holds NaN or infinity, and return their number."""
-        return self.reset_state(lambda tensors: all(map(is_finite, tensors)))
+        states = (state for owner in self._list_state_owners() for state in owner.state.values())
+        values = (value for state in states if isinstance(state, dict) for value in state.values())
+        return 0 if are_finite(filter(torch.is_tensor, values)) else self.reset_state(are_finite)
 
     def reset_state(self, is_kept: Callable[[list[torch.Tensor]], bool] = lambda _: False) -> int:
         """Reset the state of each parameter unless `is_kept` accepts its tensors, and return their number."""

@@ -14,7 +14,7 @@ import torch
 from jinhollow.client import Client
 from jinhollow.copies import HostBuffer
 from jinhollow.encoding import encode_values
-from jinhollow.fragments import Fragment
+from jinhollow.fragments import Fragment, split_values
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import REQUEST_ERRORS, logger
 from jinhollow.tensors import HOST, Tensors, get_local_shard, get_scratch, locate_shard
@@ -156,22 +156,23 @@ class Probe:
 
     def _copy_gradients(self, fragment_index: int) -> None:
         gradients, scales = self._list_gradients(), dict[str, torch.Tensor]()
-        pieces = self._fragments[fragment_index].pieces
-        pieces = [piece for piece in pieces if piece.ranks[0] == self._control.rank and piece.key in gradients]
-        for piece in pieces:
-            magnitude = torch.stack(piece.read_shard(gradients[piece.key]).aminmax()).abs().max().float()
-            scale = (magnitude / torch.finfo(_COPY_DTYPE).max).clamp(min=torch.finfo(torch.float32).tiny)
-            scales[piece.key] = scale.maximum(scales.get(piece.key, scale))
-        for piece in pieces:
-            values = piece.read_shard(gradients[piece.key])
-            values = (
-                get_scratch("piece", len(values), torch.float32, values.device).copy_(values).div_(scales[piece.key])
-            )
-            codes = get_scratch("file", len(values), _COPY_DTYPE, values.device if values.is_cuda else HOST).copy_(
-                values
-            )
-            # A load precedes the next use of the copy.
-            piece.write_shard(self._gradients[piece.key], codes.view(torch.uint8), non_blocking=codes.is_cuda)
+        batches = (one for one in self._fragments[fragment_index].batches if one.ranks[0] == self._control.rank)
+        groups = [[piece for piece in batch.members or [batch] if piece.key in gradients] for batch in batches]
+        for pieces in filter(None, groups):
+            device = gradients[pieces[0].key].device
+            bounds = [bound.to(device) for one in pieces for bound in one.read_shard(gradients[one.key]).aminmax()]
+            magnitudes = torch.stack(bounds).view(-1, 2).abs().amax(1).float()
+            piece_scales = (magnitudes / torch.finfo(_COPY_DTYPE).max).clamp(min=torch.finfo(torch.float32).tiny)
+            for piece, scale in zip(pieces, piece_scales.unbind(), strict=True):
+                scales[piece.key] = scale.maximum(scales[piece.key].to(device)) if piece.key in scales else scale
+        for pieces in filter(None, groups):
+            count, device = sum(piece.element_count for piece in pieces), gradients[pieces[0].key].device
+            values = get_scratch("piece", count, torch.float32, device)
+            for piece, part in split_values(pieces, values):
+                part.copy_(piece.read_shard(gradients[piece.key])).div_(scales[piece.key].to(device))
+            codes = get_scratch("file", count, _COPY_DTYPE, device if values.is_cuda else HOST).copy_(values)
+            for piece, part in split_values(pieces, codes.view(torch.uint8)):  # A load precedes the copy's next use.
+                piece.write_shard(self._gradients[piece.key], part, non_blocking=codes.is_cuda)
         self._scales[fragment_index] = scales
 
     def _read_values(

@@ -13,7 +13,7 @@ from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.declarations import Stages
 from jinhollow.errors import UnsupportedError
 from jinhollow.fragments import Holders, Piece
-from jinhollow.tensors import Box, Tensors, get_scratch, is_sharded, locate_shard, select_partition
+from jinhollow.tensors import Box, Tensors, get_scratch, get_shard_view, is_sharded, locate_shard, select_partition
 
 
 def check_unsharded(model: nn.Module, function_name: str) -> None:
@@ -138,9 +138,9 @@ class Replicas:
         is_whole = len(self.holders[key]) == 1 or key in self.partitioned_keys
         return is_whole and len(next(iter(self.holders[key].values()))) > 1
 
-    def select_shard(self, piece: Piece, shards: Tensors) -> torch.Tensor:
-        """Return the shard of `piece`. `shards` has the results of locate_shard, by key."""
-        shard = shards[piece.key]
+    def select_shard(self, piece: Piece, tensors: Tensors) -> torch.Tensor:
+        """Return the shard of `piece`. `tensors` are the module's, by key."""
+        shard = get_shard_view(tensors[piece.key])
         return select_partition(shard, piece.box) if piece.key in self.partitioned_keys else shard
 
     def broadcast_piece(

@@ -3,7 +3,7 @@
 import mmap
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple, cast
 
@@ -23,6 +23,8 @@ if os.name == "posix":  # A fork shares the pages of allocate_bytes, so ranks wo
 _WRAPPED_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
 _WRAPPER_CLASSES = (DataParallel, DistributedDataParallel)
 _NO_CONTEXT = nullcontext()
+# are_finite joins this many tensors of at most this size.
+_JOINED_COUNT, _MAX_JOINED_ELEMENTS = 256, 4096
 
 
 class TensorReference(NamedTuple):
@@ -69,6 +71,29 @@ def find_unique_references(module: nn.Module) -> References:
     return dict(unique.values())
 
 
+def describe_layout(model: nn.Module) -> list[object]:
+    """Return a value that changes if a tensor is added, removed, renamed, replaced, resized or moved in memory.
+
+    It is flat, because as many new containers as tensors would start full garbage collections.
+    """
+    layout, modules = list[object](), [model]
+    for module in modules:
+        modules += [child for child in module._modules.values() if child is not None]
+        layout += (
+            id(module),
+            *module._modules,
+            *module._parameters,
+            *module._buffers,
+            *module._non_persistent_buffers_set,
+        )
+        for tensor in (*module._parameters.values(), *module._buffers.values()):
+            if tensor is not None and is_plain(shard := get_local_shard(tensor)):
+                layout += id(tensor), shard.data_ptr(), *shard.shape, *shard.stride()
+            elif tensor is not None:
+                layout += id(tensor), *get_shape(tensor)
+    return layout
+
+
 def is_sharded(tensor: torch.Tensor) -> bool:
     """Report whether `tensor` is a DTensor, without the second that importing that class takes."""
     return hasattr(tensor, "device_mesh")
@@ -100,17 +125,28 @@ class Box(NamedTuple):
         return result.masked_fill_(~is_held, -1)
 
 
-def locate_shard(tensor: Any) -> tuple[torch.Tensor, Box]:
-    """Return a writable view of this rank's part of `tensor`, with at least one dimension, and its position."""
+def get_shard_view(tensor: Any) -> torch.Tensor:
+    """Return a writable view of this rank's part of `tensor`, with at least one dimension."""
     values = get_local_shard(tensor).detach()
     if hasattr(tensor, "ds_tensor"):  # The flattened tensor is padded to equal partitions.
-        start = torch.distributed.get_rank(tensor.ds_process_group) * len(values)
-        values, offsets, shape = values[: max(tensor.ds_numel - start, 0)], [start], [tensor.ds_numel]
+        return values[: max(tensor.ds_numel - _get_partition_start(tensor), 0)]
+    return values if values.dim() else values[None]
+
+
+def _get_partition_start(tensor: Any) -> int:
+    return torch.distributed.get_rank(tensor.ds_process_group) * len(tensor.ds_tensor)
+
+
+def locate_shard(tensor: Any) -> tuple[torch.Tensor, Box]:
+    """Return get_shard_view(tensor) and its position."""
+    if hasattr(tensor, "ds_tensor"):
+        offsets, shape = [_get_partition_start(tensor)], [tensor.ds_numel]
     elif tensor.dim() == 0:
-        values, offsets, shape = values[None], [0], [1]
+        offsets, shape = [0], [1]
     else:
         offsets = tensor.__create_chunk_list__()[0].offsets if is_sharded(tensor) else [0] * tensor.dim()
         shape = tensor.shape
+    values = get_shard_view(tensor)
     return values, Box(tuple(offsets), tuple(values.shape), tuple(shape))
 
 
@@ -133,6 +169,21 @@ def is_finite(tensor: torch.Tensor) -> bool:
         return True
     # The sum is three times as fast, but may overflow.
     return bool(shard.sum().isfinite() or torch.stack(shard.aminmax()).isfinite().all())
+
+
+@torch.no_grad()
+def are_finite(tensors: Iterable[torch.Tensor]) -> bool:
+    """Return all(map(is_finite, tensors)), with few calls of PyTorch for the small ones."""
+    groups: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
+    for shard in map(get_local_shard, tensors):
+        if is_plain(shard) and supports_arithmetic(shard) and shard.numel() <= _MAX_JOINED_ELEMENTS:
+            groups.setdefault((shard.device, shard.dtype), []).append(shard)
+        elif not is_finite(shard):
+            return False
+    batches = (
+        one[start : start + _JOINED_COUNT] for one in groups.values() for start in range(0, len(one), _JOINED_COUNT)
+    )
+    return all(is_finite(torch._C._nn.flatten_dense_tensors(batch)) for batch in batches)
 
 
 def is_plain(tensor: torch.Tensor) -> bool:
