@@ -138,6 +138,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 |---|---|
 | [pytorch-client](pytorch-client.md) | The PyTorch client |
 | [overlap](overlap.md) | Overlapping training with synchronization |
+| [client-small-tensors](client-small-tensors.md) | The client's cost per tensor |
 | [client-invariant](client-invariant.md) | The client checks what the optimizer trains |
 | [client-schedule](client-schedule.md) | The client's schedule and weight state |
 | [client-master-weights](client-master-weights.md) | The master weights are the weights |

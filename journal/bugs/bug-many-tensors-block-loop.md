@@ -16,6 +16,6 @@ These are alternating runs on a loaded host:
 | Before | 3.88, 3.97, 3.59 | 18.2, 18.2, 18.5 |
 | After | 2.01, 1.96, 1.45 | 10.7, 9.8, 9.4 |
 
-Of the rest, about 40% are the two checks of the module, and 35% the writes of the load. The aim needs pieces that span several small tensors.
+**Second attempt,** also kept: [batches of small pieces](../client-small-tensors.md). On a saturated host, the tester's publish and load fell from 2.02 to 2.24 s to between 0.43 and 0.87 s. That meets the aim in only 2 of 10 runs, and the probe adds 0.4 s.
 
-**Test.** `test_round_makes_few_calls_per_tensor` is expected to fail.
+**Test.** `test_round_makes_few_calls_per_tensor` counts 118 calls per tensor, and 241 before. Its case with the aim of 80 is expected to fail.

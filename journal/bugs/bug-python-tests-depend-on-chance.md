@@ -12,6 +12,6 @@ Status: fixed
 | `test_job_starts_with_empty_disk_and_keeps_update_when_preempted` | The status has the voted period from the decision of the previous round on, and the test took that round for the long one. It failed once on busy cores | It takes the round after the decided one |
 | All | PyTorch's default generator had a random seed | It is seeded before each test |
 
-A forced collection reproduces the first failure, and passes with the fix. Load did not: 11,000 jobs on busy cores passed, and so did 1,300 with random delays in the background threads. Another guess, the publisher of a `Lab` that an earlier test has left open, was wrong: no test leaves one. The restarts, the directory and the seed were never seen to fail.
+A forced collection reproduces the first failure, and passes with the fix. Load did not: 11,000 jobs on busy cores passed, and so did 1,300 with random delays in the background threads. Another guess, the publisher of a `Lab` that an earlier test has left open, was wrong: no test leaves one. A restart failed once in 7 runs of all tests on busy cores, before its fix. The directory and the seed were never seen to fail.
 
 **Cost.** None.

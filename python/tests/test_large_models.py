@@ -176,7 +176,11 @@ def test_forked_rank_has_its_own_scratch_memory() -> None:
     assert process.exitcode == 0 and not values.any()
 
 
-def test_round_makes_few_calls_per_tensor(start_network: StartNetwork) -> None:
+SLOW_ROUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-many-tensors-block-loop.md")
+
+
+@pytest.mark.parametrize("max_call_count", [150, pytest.param(80, marks=SLOW_ROUND)])
+def test_round_makes_few_calls_per_tensor(start_network: StartNetwork, max_call_count: int) -> None:
     tensor_count = 2000
     model = nn.Sequential(*(nn.Linear(4, 4, bias=False) for _ in range(tensor_count)))
     nodes = start_network(model)
@@ -192,4 +196,4 @@ def test_round_makes_few_calls_per_tensor(start_network: StartNetwork) -> None:
             (profile := cProfile.Profile()).runcall(optimizer.step)
         return pstats.Stats(profile).total_calls
 
-    assert run_labs(nodes, count_calls)[0] < 150 * tensor_count
+    assert run_labs(nodes, count_calls)[0] < max_call_count * tensor_count

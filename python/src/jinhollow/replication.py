@@ -92,10 +92,12 @@ class ReplicaCheck:
 
     def _read_samples(self) -> torch.Tensor:
         """Return the first values of each tensor, and twice their rounding errors. Those that this rank lacks are NaN."""
-        samples = torch.full((2, len(self._keys), _SAMPLE_ELEMENTS), math.nan, dtype=torch.float32, device="cpu")
+        values = torch.full((len(self._keys), _SAMPLE_ELEMENTS), math.nan, dtype=torch.float32, device="cpu")
+        limits = [0.0] * 2 * len(self._keys)
         for index, key in enumerate(self._keys):
             shard = get_local_shard(self._parameters[key]).detach() if key in self._parameters else None
             if shard is not None and is_plain(shard) and supports_arithmetic(shard):
-                values, limits = shard.flatten()[:_SAMPLE_ELEMENTS].float().cpu(), torch.finfo(shard.dtype)
-                samples[:, index, : len(values)] = torch.stack([values, 2 * limits.eps * (values.abs() + limits.tiny)])
-        return samples
+                values[index, : shard.numel()] = shard.flatten()[:_SAMPLE_ELEMENTS]
+                limits[2 * index], limits[2 * index + 1] = (one := torch.finfo(shard.dtype)).eps, one.tiny
+        eps, tiny = values.new_tensor(limits).view(-1, 2).split(1, dim=1)
+        return torch.stack([values, 2 * eps * (values.abs() + tiny)])
