@@ -1,6 +1,6 @@
 # Disseminating events
 
-The admission limit, the stall and the overload rules have changed since: see `resource-layer.md` and `control-plane-cost.md`.
+The admission limit, the stall and the overload rules have changed since: see `resource-layer.md` and `control-plane-cost.md`. So have the repairs: see `slow-relays.md`.
 
 **Problem.** At 600 full nodes each node needs about 3,500 events and notes per round, about 1 MB, and finality is three
 disseminations in sequence. Receiving an item from all 12 neighbours breaks the budget of 2.5 MB. Asking for each item triples the delay per hop.

@@ -71,3 +71,26 @@ With 150 nodes that saturate four cores, nothing is slower than the rest and hed
 
 **Failed:** trees that avoid relays with a low declared capacity. On links of 1.7 to 33 Mbit/s the vote took 1.65 to 1.74 s instead of 1.72, because hedged requests already move the subscriptions.
 **Not built:** more neighbours. By shortest paths alone, 32 instead of 16 shorten a layer by 6 to 11% when a link has the greater of its ends' delays, and by up to 3% between three compact sites.
+
+## Smaller changes
+
+| Change | Gain by itself |
+|---|---|
+| The vote's tick of 5 ms also applies to the model signatures | By arithmetic 20 ms, for three hops. Not measured |
+| A flushed batch of verdicts does not wait for the gap after a timed one | Up to 283 ms for that holder. The gain for a round was not measured |
+| Each holder's endorsed pieces are counted when they arrive, and not in each poll | It was 0.35 of a real node's 13 CPU-seconds |
+
+**Failed:** a longer tick in the vote, because a real message costs about 80 µs and a vote has 1,700. With those costs and 300 simulated nodes at a fifth of the CPU speed, ticks of 3, 10 and 20 ms take 0.93, 0.93 and 0.96 s.
+At full speed they take 0.77, 0.79 and 0.83 s.
+
+**Failed:** longer batches of verdicts on slow links. With 200 simulated nodes on 4.6 Mbit/s, batches of 1, 2 and 3 s gave 38, 32 and 33 events per node, 3.8, 3.3 and 3.4 MB of control traffic, and the model 30.1, 28.5 and 31.6 s after the deadline.
+Most events are flushes, and the holders' timeouts grow with the batch.
+
+## What stands in the way
+
+| Seconds | Cause | Evidence |
+|---|---|---|
+| 0.8 | Three layers of 2.8 hops | Shortest paths alone take 0.27 s per layer among 600 nodes at these sites. The simulated vote takes 0.84 s |
+| 0.5 to 0.6 | CPU time on shared hosts | A real vote without updates takes 1.3 to 1.4 s and 0.58 CPU-seconds per node, at 0.4 cores. The core alone needs 0.16 for a whole round; the rest is messages, wakeups and slower cores |
+| 2 to 3, behind a FIFO bottleneck of 14 Mbit/s | The results queue in front of every hop | Over kernel TCP the closing took 0.26 s on idle links, and the vote 3.6 to 4.7 s. Each node sent 1.3 MB of payload in the 0.4 s after its cut, and received 4.3 MB until the decision. The simulator and the emulated links give control messages priority, and hide this |
+| About 3, on such links | Events with verdicts during a long transfer | 13,500 events and 10.9 MB of control traffic, against 3,600 and 5.5 MB in a round whose transfer ended before the closing |

@@ -31,6 +31,8 @@ const (
 const (
 	messageCost = 128
 	helloCost   = 16 << 10
+	// subscriptionCost is that of each added creator. Faulty relays can make a correct node move one subscription per item.
+	subscriptionCost = 2
 	// helloStreamBytes bounds the part of one stream in the cost of a correct node's hello.
 	helloStreamBytes = 8
 	// droppedEventFactor multiplies the length of an event that was verified and never admitted.

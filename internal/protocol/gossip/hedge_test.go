@@ -7,6 +7,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -149,5 +151,29 @@ func TestBackupsStartAtTheCutOnSlowerLinksAndEndUnderSaturation(t *testing.T) {
 	node.core.Load.FallbackLag = 2 * timing.Defaults.StallLag
 	if n.RunFor(time.Second); hasBackup() {
 		t.Error("the node has a backup although it is saturated")
+	}
+}
+
+// Faulty relays can make a correct node move one subscription in every tick, at the price of one item each.
+func TestMovedSubscriptionsAreChargedByTheirNumber(t *testing.T) {
+	const count, moveCount = 400, 6000
+	for movedCount, isFlood := range map[int]bool{1: false, count: true} {
+		n := &network{Network: testnetwork.New(count, count), t: t}
+		n.topology = NewTopology(n.Config)
+		node, chargeCount := n.newNodeAfterHandshake(), 0
+		for move := range moveCount {
+			subscriptions := lattice.NewCreatorSet(count)
+			for creator := range move % 2 * movedCount {
+				subscriptions.Add(genesis.Creator(creator))
+			}
+			// An item without a body refunds the least.
+			node.countItem(0)
+			now := time.Duration(move) * node.timing.GossipTick()
+			n.check(node.Receive(now, 1, EncodeBatch(1, &Batch{Subscriptions: subscriptions.AppendBitmap(nil, count)})))
+			chargeCount += len(machine.Take(&node.output.Charges))
+		}
+		if (chargeCount > 0) != isFlood {
+			t.Errorf("moving %d subscriptions per tick causes %d charges", movedCount, chargeCount)
+		}
 	}
 }

@@ -57,7 +57,7 @@ func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 }
 
 func (r *Round) getInputCost(p *peer, batch *Batch, byteCount int) int {
-	cost := byteCount + messageCost + 8*len(batch.Subscriptions)
+	cost := byteCount + messageCost + subscriptionCost*r.countNewSubscriptions(p, batch.Subscriptions)
 	cost += itemOverheadBytes * (len(batch.Keys) + len(batch.FetchRequests) + len(batch.FetchReplies))
 	// A neighbour that restarts sends one hello per link, and the transport bounds the rate of links.
 	if batch.Handshake != Batch_HANDSHAKE_HELLO || !p.joined {
@@ -158,6 +158,16 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 		r.scheduleFlush()
 	}
 	return nil
+}
+
+// countNewSubscriptions returns the number of creators that bitmap adds to those of p.
+func (r *Round) countNewSubscriptions(p *peer, bitmap []byte) int {
+	if len(bitmap) == 0 {
+		return 0
+	}
+	subscriptions := lattice.NewCreatorSet(r.creatorCount)
+	subscriptions.ParseBitmap(bitmap, r.creatorCount)
+	return subscriptions.Without(p.subscriptions).Count()
 }
 
 func (r *Round) receiveSubscriptions(p *peer, bitmap []byte) error {
