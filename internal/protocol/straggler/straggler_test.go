@@ -229,6 +229,8 @@ func TestMutantsAreCaught(t *testing.T) {
 		{Name: "one node abandons an update", File: "straggler.go", Original: " && w.isRefused:", Replacement: ":"},
 		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleWeight > totalWeight", Replacement: "false"},
 		{Name: "a busy link counts as idle", File: "straggler.go", Original: "supply != SupplyQueued && "},
+		{Name: "every restart extends the wait", File: "extend.go", Original: "w.restartTime > 0 || "},
+		{Name: "a resolution erases a long hold", File: "straggler.go", Original: "w.isLongHold = w.isLongHold || ", Replacement: "w.isLongHold = "},
 		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
 	} {
 		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), ".")
