@@ -23,6 +23,7 @@ A quarter of the grace period was already the hold that a lab could have in ever
 
 Attackers can force the limit at any time, so it was tested as if it always applied, with the advice lengthened to match. At 11.25, 6 and 3 s, no honest update was lost in 200 scenario seeds,
 30 of lying receivers, 30 of links that just suffice and 6 of slow holders. Those seeds have no link that slows down between rounds, and no slow lab that publishes late with a large model.
+After the later changes of the transfer, 434 further seeds of those families lost none at 11.25 s.
 Of the simulator's other tests, the limit of 11.25 s failed two, in which a lab publishes 20 s before the deadline, needs 26 s and restarts.
 
 ## Result
@@ -42,3 +43,24 @@ substitutes start. That mark must stay, because the update's own resolution rese
 In the third, four labs finished 9 s apart to reset the wait.
 
 Each long hold starts the 16 rounds again, also a limited one. Otherwise the nodes' periods could drift apart, and f faulty nodes with one honest one outside its period would prevent the quorum of refusals.
+
+## Real processes, and a backlog
+
+The first network, as ten processes on one machine, took 45.8, 45.8 and 45.7 s before, and 46.6, 13.5 and 13.6 s after.
+
+The hold counts only once the node has the updates of half of the weight, so that the holders' backlog is not taken for a lab's. Where the ordinary transfer ends 11 s after the deadline (150 labs, 22 full nodes),
+a limited hold ends after 21 s instead of 40 s.
+
+## What a withholding lab costs an ordinary round
+
+Simulated seconds from the closing to the median cut, with 150 full nodes and advised publishes. Round 1 has the first advice, so its transfer precedes the closing.
+
+| One lab withholds | Round 1 | Round 2 | Rounds 3 and 4, in its backoff |
+|---|---|---|---|
+| Nothing | 0.7 | 1.8 | 2.1 |
+| Its payload | 3.1 | 3.2 | 2.3 |
+| Its key | 3.2 | 3.2 | 3.2 |
+| One piece | 5.2 | 6.0 | 4.2 |
+
+The first two cost only what `straggler_timeout` exceeds the transfer by. A shorter wait would lose the update of a lab that restarts at the closing, or whose fsync delays its key, so they stay.
+A withheld piece adds the time in which the other nodes try to relay it.
