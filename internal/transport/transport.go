@@ -49,8 +49,8 @@ const (
 const (
 	// MaxGossipNeighbors bounds the full-node neighbours of PurposeGossip.
 	MaxGossipNeighbors = 28
-	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload. With f exempt nodes, about 92 are needed.
-	MaxPayloadNeighbors = 112
+	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload. With f exempt nodes, about 92 are needed. Substitutes add up to 50.
+	MaxPayloadNeighbors = 144
 	// MaxLightUplinks bounds a light node's neighbours of PurposeLight.
 	MaxLightUplinks = 16
 )

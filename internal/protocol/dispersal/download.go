@@ -147,7 +147,7 @@ func (d *downloads) listSources(now time.Duration) (sources []*source, totalSpee
 	addSource := func(s *source) {
 		s.updateSpeed(now-d.lastStep, d.timing.ChunkQueueDelay)
 		totalSpeed += s.speed
-		if s.best = d.findBestOffer(s); s.best != priorityNone && !s.requests.IsOverdue(s.peer.id) {
+		if s.best = d.findBestOffer(s); s.best != priorityNone && !s.requests.IsOverdue(s.peer.id) && !s.isSilent {
 			sources = append(sources, s)
 		}
 	}

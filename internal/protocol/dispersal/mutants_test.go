@@ -66,6 +66,7 @@ var mutants = [][4]string{
 	{"complete without the key", "demand.go", " && e.hasKey", ""},
 	{"no new announcements", "round.go", "r.repeatHellos(now)", ""},
 	{"no bottlenecks", "source.go", "d.markBottlenecks()", ""},
+	{"silent holders are not hedged", "source.go", "\td.hedgeSilentHolders()\n", ""},
 	{"no hedging", "source.go", "d.hedgeRequests(now)", ""},
 	{"a common delay repeats requests", "source.go", "ToleratesCommonDelay: true", "ToleratesCommonDelay: false"},
 	{"loss shrinks the windows", "source.go", "d.updateLossDelay()", ""},

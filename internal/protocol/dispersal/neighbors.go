@@ -22,9 +22,9 @@ const (
 	// A full node with a large model has more, because they carry all traffic across an arc of faulty nodes.
 	coverDepth, largeCoverDepth = 2, 4
 	minLightNeighbors           = 4
-	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a primary one needs sourceCount
-	// of its holders as neighbours to arrive as fast as those do. A substitute adds at most maxAddedSources for that.
-	sourceCount, maxAddedSources = 9, 20
+	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a primary one needs sourceCount of its holders
+	// as neighbours to arrive nearly as fast as those do. A substitute adds at most maxAddedSources for that (journal/reserve-stripes.md).
+	sourceCount, maxAddedSources = 15, 28
 	// maxTemporaryNeighbors bounds the neighbours beyond the base ones. A disputed upload in a small network may have twice as many.
 	maxTemporaryNeighbors = 4
 )

@@ -62,6 +62,8 @@ type link struct {
 	outbox                Message
 }
 
+func (l *link) recordInput(now time.Duration) { l.lastMessageAt, l.asHolder.isSilent = now, false }
+
 // findPeer returns a connected peer, or nil.
 func (r *roundState) findPeer(id genesis.Participant) *peer {
 	if int(id) >= len(r.peersByID) || r.peersByID[id] == nil || r.peersByID[id].link == nil {
@@ -126,7 +128,8 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.validateMessage(p, message); err != nil {
 		return err
 	}
-	r.downloads.meter.lastInputAt, p.lastMessageAt = now, now
+	r.downloads.meter.lastInputAt = now
+	p.recordInput(now)
 	isHandshake := message.IsHello || message.IsReply
 	if isHandshake {
 		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: handshakeCost})

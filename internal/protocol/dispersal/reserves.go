@@ -34,7 +34,7 @@ type reserves struct {
 	targetSlack int
 	// progress is indexed by creator.
 	progress []creatorProgress
-	// medians holds the recent medians of countPlannedPieces. The first one is the reference.
+	// medians holds the recent medians of the link times. The first one is the reference.
 	medians []medianSample
 	// startedAt is when the median holder last had endorsed nothing.
 	startedAt time.Duration
@@ -44,13 +44,14 @@ type creatorProgress struct {
 	// The number of pieces that the creator endorses became endorsedCount at changedAt.
 	endorsedCount int
 	changedAt     time.Duration
-	// isOnTime says that it keeps endorsing, and is not far behind the median holder.
-	isOnTime bool
+	linkTime      time.Duration
+	// isDone says that it has endorsed its planned stripes, and isOnTime that it keeps endorsing and is not far behind the median holder.
+	isDone, isOnTime bool
 }
 
 type medianSample struct {
-	at    time.Duration
-	count int
+	at       time.Duration
+	linkTime time.Duration
 }
 
 // selectReserveStripes runs once per TransferPoll before the cut.
@@ -99,43 +100,37 @@ func (r *reserves) estimateRemainingTime(now time.Duration, chunks update.ChunkS
 // getTolerance returns the number of updates in which two correct holders of a stripe may differ.
 func (r *reserves) getTolerance() int { return r.labCount / busyDivisor }
 
-func (r *reserves) getPlannedStripes(creator genesis.Creator) availability.StripeSet {
-	return r.holders.activeByCreator[creator] &^ r.holders.replaced[creator]
-}
-
-// countPlannedPieces returns the pieces that creator has endorsed per stripe that the plan expects of it.
-func (r *reserves) countPlannedPieces(creator genesis.Creator) int {
-	planned := r.getPlannedStripes(creator)
-	return r.Consensus.CountEndorsedPieces(creator, planned) / max(planned.Count(), 1)
-}
-
-// updateProgress finds the late holders, and derives targetSlack from their number.
+// updateProgress finds the late holders, and derives targetSlack from their number. It compares link times: how long a holder's
+// endorsed pieces take at its capacity, plus the time since it has completed its plan. So a holder that the plan knows to be slow is not late.
 func (r *reserves) updateProgress(now time.Duration) {
-	nodeCount := r.Layout.GetNodeCount()
+	h, nodeCount := r.holders, r.Layout.GetNodeCount()
 	if r.progress == nil {
 		r.progress, r.medians = make([]creatorProgress, nodeCount), make([]medianSample, 1)
 	}
-	counts := make([]int, nodeCount)
+	wholeCount := max(r.countWholePieces(r.Layout.SortByRank(r.Layout.GetPrimaryStripes(r.creator), r.creator)[0]), 1)
 	for creator := range genesis.Creator(nodeCount) {
-		counts[creator] = r.countPlannedPieces(creator)
+		p, planned := &r.progress[creator], h.activeByCreator[creator]&^h.replaced[creator]
+		if count := r.Consensus.CountEndorsedPieces(creator, r.Layout.GetStripes()); count != p.endorsedCount {
+			p.endorsedCount, p.changedAt = count, now
+		}
+		p.linkTime = r.estimateTransferTime(float64(p.endorsedCount) / float64(r.labCount) / h.measured.GetCapacity(creator))
+		if p.isDone = r.Consensus.CountEndorsedPieces(creator, planned) >= wholeCount*planned.Count(); p.isDone && planned != 0 {
+			p.linkTime += now - p.changedAt
+		}
 	}
-	median := r.holders.findMedian(func(creator genesis.Creator) int { return counts[creator] })
+	median := time.Duration(h.findMedian(func(creator genesis.Creator) int { return int(r.progress[creator].linkTime.Milliseconds()) })) * time.Millisecond
 	if r.medians = append(r.medians, medianSample{now, median}); median == 0 {
 		r.startedAt = now
 	}
 	// A batch of verdicts takes less than the first duration. A reserve stripe gains nothing over a holder that is late by less than its download.
-	maxDelay := max(r.holders.holderTimeout*2/3, r.estimateTransferTime(1/r.linkMbit))
+	maxDelay := max(h.holderTimeout*2/3, r.estimateTransferTime(1/r.linkMbit))
 	for r.medians[1].at+maxDelay <= now {
 		r.medians = r.medians[1:]
 	}
 	lateCount := 0
-	for creator := range genesis.Creator(nodeCount) {
-		p, count := &r.progress[creator], counts[creator]+r.getTolerance()
-		if endorsedCount := r.Consensus.CountEndorsedPieces(creator, r.Layout.GetStripes()); endorsedCount != p.endorsedCount {
-			p.endorsedCount, p.changedAt = endorsedCount, now
-		}
-		p.isOnTime = now < max(p.changedAt, r.startedAt)+maxDelay && count >= r.medians[0].count
-		if !p.isOnTime && count < median && r.getPlannedStripes(creator) != 0 {
+	for creator := range r.progress {
+		p := &r.progress[creator]
+		if p.isOnTime = now < max(p.changedAt, r.startedAt)+maxDelay && (p.isDone || p.linkTime >= r.medians[0].linkTime); !p.isOnTime && !p.isDone {
 			lateCount++
 		}
 	}
@@ -146,14 +141,15 @@ func (r *reserves) updateProgress(now time.Duration) {
 // countWholePieces returns the number of pieces with which stripe counts as whole. That is about as many as its median primary holder has
 // endorsed, because nobody can endorse those that a lab withholds.
 func (r *reserves) countWholePieces(stripe int) int {
-	counts := []int{r.Consensus.GetTimely().Count()}
+	timelyCount := r.Consensus.GetTimely().Count()
+	counts := []int{timelyCount}
 	for _, creator := range r.Layout.GetOrder(stripe)[:r.Layout.GetReplicationFactor()] {
 		if !r.holders.isLagging[creator] {
 			counts = append(counts, r.Consensus.CountEndorsedPieces(creator, 1<<stripe))
 		}
 	}
 	slices.Sort(counts)
-	return counts[(len(counts)-1)/2] - r.getTolerance()
+	return min(counts[(len(counts)-1)/2], timelyCount) - r.getTolerance()
 }
 
 func (r *reserves) computeSlack(stripe int) int {

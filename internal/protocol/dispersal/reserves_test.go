@@ -33,6 +33,27 @@ func TestNodeFetchesNoReserveStripeWithoutALateHolder(t *testing.T) {
 	f.requireStored(labs[0], primaryChunks)
 }
 
+func TestHolderThatKeepsUpWithItsNotedSpeedIsNotLate(t *testing.T) {
+	for noted, isLate := range map[speed]bool{0: true, fullSpeed / 4 * 3: false} {
+		f := newFixture(t, true, 25)
+		slow := f.Layout.GetCreatorAt(9)
+		f.holders.setSpeed(slow, noted)
+		f.holders.planActiveStripes()
+		f.dag.stripeCounts, f.dag.heldStripes = make([]int, fullNodeCount), f.Layout.ListPrimaryStripes()
+		f.closeRound(f.order...)
+		for count := range labCount {
+			for creator := range f.dag.stripeCounts {
+				f.dag.stripeCounts[creator] = count
+			}
+			f.dag.stripeCounts[slow] = count * 3 / 4
+			f.advance(500 * millisecond)
+		}
+		if f.reserves.progress[slow].isOnTime == isLate {
+			t.Errorf("with the noted speed %d the holder is late: %t, expected %t", noted, !isLate, isLate)
+		}
+	}
+}
+
 func TestLateHolderIsReplacedByAWholeStripe(t *testing.T) {
 	f, peer, labs := newFinishedHolder(t, 9)
 	f.announce(peer, allChunks, labs...)

@@ -105,3 +105,30 @@ func (d *downloads) hedgeRequests(now time.Duration) {
 		}
 	}
 }
+
+// hedgeSilentHolders lets other holders supply what a holder owes that has sent nothing for a while, although others have. Its host has
+// probably stalled, and one missing piece holds up a whole stripe. It has not failed, and its requests stay (journal/reserve-stripes.md).
+func (d *downloads) hedgeSilentHolders() {
+	if d.isCPUSaturated() {
+		return
+	}
+	owingCount := 0
+	for _, p := range d.fullPeers {
+		owingCount += min(d.holderRequests.GetPendingBytes(p.id), 1)
+	}
+	// The holders that owe segments share the link in turn.
+	since := d.meter.lastInputAt - d.timing.ChunkTimeout()/3 - getTransferTime(2*owingCount*d.Geometry.SegmentBytes, d.linkMbit)
+	for _, request := range d.holderRequests.ListPending(since) {
+		silent, key := d.findPeer(request.Peer), request.Key
+		if silent.lastMessageAt >= since {
+			continue
+		}
+		silent.asHolder.isSilent = true
+		isOtherSource := func(p *peer) bool {
+			return p.asHolder.state == sourceReliable && !p.asHolder.isSilent && p.id != key.participant && p.available[key.participant].Contains(d.Geometry.GetChunkIndex(key.index))
+		}
+		if d.countPending(key) == 1 && slices.ContainsFunc(d.fullPeers, isOtherSource) {
+			d.changeSegmentState(key, segmentRequested, segmentAbsent)
+		}
+	}
+}

@@ -132,3 +132,26 @@ func TestOverQuotaPeerThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
 		t.Errorf("in 3 s the peer over its quota got %d chunks beyond its credit, expected 16 to 24", count)
 	}
 }
+
+func TestRequestsToASilentHolderAreRepeatedDuringABacklog(t *testing.T) {
+	f := newFixture(t, true, 100)
+	working, stalled, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
+	f.connect(working, stalled)
+	f.addHeaders(labs...)
+	f.announce(stalled, 1<<15, labs[0])
+	f.advance(100 * millisecond)
+	f.announce(working, primaryChunks, labs...)
+	// The other holder always owes segments, so it is not idle.
+	for range 12 {
+		f.advance(100 * millisecond)
+		f.deliver(working, 2)
+	}
+	f.deliver(working, len(f.requests[working]))
+	if source := f.findPeer(stalled).asHolder; !f.entries[labs[0]].stored.Contains(15) || source.state == sourceFailed {
+		t.Errorf("the node stores chunks %#x and the holder has state %d, expected chunk 15 and no failure", f.entries[labs[0]].stored, source.state)
+	}
+	f.announce(stalled, 1<<14, labs[31])
+	if f.findPeer(stalled).asHolder.isSilent {
+		t.Error("the holder counts as silent after its message")
+	}
+}

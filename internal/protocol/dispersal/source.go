@@ -56,6 +56,8 @@ type source struct {
 	speed          float64
 	deliveredCount int
 	requestedFor   time.Duration
+	// isSilent is set by hedgeSilentHolders, and cleared by any input from the peer. A silent source gets no request.
+	isSilent bool
 	// best is the best priority that it offers in the current step.
 	best priority
 }
@@ -152,7 +154,8 @@ func (r *Round) HandleSegment(now time.Duration, sender genesis.Participant, seg
 	if r.scheduleStep(now); p == nil {
 		return
 	}
-	p.unreportedCount, p.lastMessageAt = p.unreportedCount+1, now
+	p.unreportedCount++
+	p.recordInput(now)
 	if s := p.getSource(key.participant); !isExpected {
 		r.downloads.failRequest(now, p, key)
 	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {
@@ -258,6 +261,7 @@ func (d *downloads) expireRequests(now time.Duration) {
 	d.updateLossDelay()
 	d.markBottlenecks()
 	d.hedgeRequests(now)
+	d.hedgeSilentHolders()
 	d.reportFailedHolders()
 }
 

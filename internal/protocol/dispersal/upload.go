@@ -54,7 +54,7 @@ func chargeSegments(now time.Duration, bucket *resource.Bucket, limit resource.L
 }
 
 // getQuotaUse returns the share of its quota that p was sent. A node that needs a stripe as a substitute, or as its audit stripe,
-// has nothing that the primary holders lack. It therefore gets twice its share of that stripe from each source.
+// has nothing that the primary holders lack. It therefore gets three times its share of that stripe from each source.
 func (u *uploads) getQuotaUse(p *peer) float64 {
 	credit := creditRatio*p.deliveredCount + initialCredit
 	if creator, _ := u.Config.CreatorIndex(p.id); u.isFull() && !u.holders.isLagging[creator] {
@@ -67,7 +67,7 @@ func (u *uploads) getQuotaUse(p *peer) float64 {
 		if u.closedAt.IsSet() {
 			stripeCount++
 		}
-		credit += stripeCount * 2 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
+		credit += stripeCount * 3 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
 	}
 	return float64(p.sentCount) / float64(credit)
 }
