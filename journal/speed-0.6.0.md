@@ -50,3 +50,8 @@ The hosts lost 16% of their busy time at the median. Times are at the slowest 1%
 | 7 | Still cut off at the deadline | 417 | 8.6 | 37.6 | 44 | 416; 31 |
 
 In round 4 the cut came only as the grace period ended, so that round had no margin.
+
+## After the changes
+
+**Questions for separate machines.** On the same 75 hosts, in turn and three times each, is the scaled ordinary day faster than under 0.5.0? And where does the time go at true size, with advised publishes on uneven links, beside 0.5.0?
+The second needs about two cores per node, so its smallest cluster has three nodes on each of 200 hosts of 8 cores.
