@@ -54,6 +54,25 @@ def test_update_lacks_rounding_error_of_new_master_weights(start_network: StartN
     torch.testing.assert_close(flatten_weights(recorder.updates[1]), start - flatten_masters(alone), rtol=0, atol=1e-7)
 
 
+def test_backup_keeps_digits_of_master_weights_that_nan_has_cleared(start_network: StartNetwork) -> None:
+    node, job = start_network(INITIAL, round_seconds=3)[0], create_bfloat16_job(MasterStateSgd)
+    recorder = RecordingClient(node.api_url, node.api_token)
+    with job.open_lab(recorder, steps_per_round=5, close_timeout=0) as lab:
+        while lab.results[-1:] != [jinhollow.RoundResult(lab.round - 1, accepted=True, reason=None)]:
+            job.run_steps(1)
+        carried = flatten_weights(recorder.updates[lab.round - 1])
+        with job.model[0].bias.register_hook(lambda gradient: gradient * torch.nan):
+            job.run_steps(1)
+        start = flatten_weights(job.model)
+        job.run_steps(1)
+        snapshot, expected = {}, carried + start - flatten_masters(job)
+        lab._exchange.take_snapshot(lab.round)
+        for piece in lab._exchange.fragments[0].pieces:
+            snapshot[piece.key] = lab._transfers.snapshot.read_piece(piece).clone()
+        lab.abort()
+    torch.testing.assert_close(flatten_weights(INITIAL) - flatten_weights(snapshot), expected, rtol=0, atol=1e-7)
+
+
 @pytest.mark.parametrize("later_step_count", [0, 5])
 def test_update_lacks_rounding_error_after_state_is_cleared(start_network: StartNetwork, later_step_count: int) -> None:
     nodes, job = start_network(INITIAL), create_bfloat16_job(MasterStateSgd)

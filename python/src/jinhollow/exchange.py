@@ -144,8 +144,9 @@ class WeightExchange:
                 declaration.specs[key] = spec._replace(
                     has_master=spec.kind == Kind.TRAINED and spec.dtype.itemsize == 2
                 )
-        # The pieces with spec.has_master that lack master weights so far. Their training starts from the rounded base.
-        self._rounded_pieces: set[Piece] = set()
+        # The pieces with spec.has_master that lack master weights so far. Their training starts from the rounded base,
+        # or from the rounded backup if that is the value.
+        self._rounded_pieces: dict[Piece, Copy | None] = {}
         self._state_entry_count = optimizers.count_state_entries()  # as of the last step
         tensors = declared.get_tensors(declared.shared | declared.frozen)
         master_keys = masters.list_keys_with_copies(optimizers.list_tensors())
@@ -376,7 +377,7 @@ class WeightExchange:
     def _record_lost_masters(self) -> None:
         """The next step creates them from the rounded parameters."""
         pieces = (piece for index in range(len(self.fragments)) for piece in self._list_own_pieces(index))
-        self._rounded_pieces.update(filter(self._lacks_master, pieces))
+        self._rounded_pieces = dict.fromkeys(filter(self._lacks_master, pieces)) | self._rounded_pieces
 
     def _read_values(self, piece: Piece, tensors: Tensors, *, is_temporary: bool = False) -> torch.Tensor:
         """The result may be a view of a shard. With `is_temporary`, it lacks the digits of the master weights."""
@@ -392,7 +393,8 @@ class WeightExchange:
         """Return `base` plus the training since its load. The result may be a view of a shard."""
         values = self._read_values(piece, tensors)
         is_rounded = piece in self._rounded_pieces or self._lacks_master(piece)
-        return values + _compute_rounding_error(piece, base, values.device) if is_rounded else values
+        start = self._rounded_pieces.get(piece) or base
+        return values + _compute_rounding_error(piece, start, values.device) if is_rounded else values
 
     def _get_last_bases(self) -> list[HostFile]:
         return self._skipped_loads[-1].bases if self._skipped_loads else self._bases
@@ -609,10 +611,10 @@ class WeightExchange:
                 job.result = _rebase_piece(piece, values, write.origin, write.source)
             error = None
             if write.base and self._lacks_master(piece):
-                error = _compute_rounding_error(piece, write.base, shard.device)
-                self._rounded_pieces.add(piece)
+                backup = self._rounded_pieces[piece] = None if write.source is write.base else write.source
+                error = _compute_rounding_error(piece, backup or write.base, shard.device)
             elif write.base:
-                self._rounded_pieces.discard(piece)
+                self._rounded_pieces.pop(piece, None)
             values = write.source.read_piece(piece, shard.device) if job.result is None else job.result
             write_values(piece, values if error is None else values - error)
             job.done_count, job.result = index + 1, None
