@@ -290,3 +290,13 @@ func TestOnlyAFastLabOffersFurtherCopiesToADistrustedNeighbor(t *testing.T) {
 		}
 	}
 }
+
+func TestLabServesItsPayloadAfterTheDecision(t *testing.T) {
+	f, peers := newLab(t)
+	f.MarkDecided(f.now, buildTable(getPayloadID(lightLab)))
+	f.advance(time.Second)
+	f.receive(peers[0], Message{Requests: listSegments(allChunks, lightLab)})
+	if f.advance(time.Second); f.sentCounts[peers[0]] == 0 {
+		t.Error("the lab sends no chunk after the decision")
+	}
+}

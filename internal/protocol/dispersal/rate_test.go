@@ -39,3 +39,30 @@ func TestOutageLetsNoSlowHolderDelayHonestUpdates(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleLinkWithControlMessagesIsNotMeasured(t *testing.T) {
+	f, peer := newHolder(t)
+	f.addHeaders(f.listLightLabs(labCount / 2)...)
+	for range 20 {
+		f.receive(peer, Message{Interest: allChunks})
+		f.advance(500 * millisecond)
+	}
+	if f.linkMbit != 1000 {
+		t.Errorf("withheld updates lower the link rate to %v Mbit/s", f.linkMbit)
+	}
+}
+
+func TestFirstCopiesOfTheLastGroupWaitForABacklogOfTheFirst(t *testing.T) {
+	f := newFixture(t, true, 10)
+	busy, labs := f.getPeerAt(14), f.listLightLabs(32)
+	last := labs[31]
+	f.connect(busy, last)
+	f.addHeaders(labs...)
+	f.announce(busy, primaryChunks, labs[:8]...)
+	f.advance(100 * millisecond)
+	f.deliver(busy, 1)
+	f.receive(last, Message{FirstCopies: 1, Announcements: listChunks(1, last)})
+	if f.advance(500 * millisecond); len(f.requests[last]) > 0 {
+		t.Errorf("the node requests %v from the last lab during the backlog", f.requests[last])
+	}
+}
