@@ -40,6 +40,20 @@ A node on a slow CPU cuts up to 3 s after the others. It now downloads their ann
 | 15 at 100 Mbit/s and 45 light ones | 7.4 | 7.2 | 6.0 |
 | 45 at about 250 Mbit/s and 105 light ones | 3.04 | 3.00 | 2.0 |
 
+**On links without priority the results delayed the vote.** With kernel TCP, 600 nodes at 14 Mbit/s received 4.3 MB for an aggregate of 2.1 MB, and their vote took 3.6 to 4.7 s. Each had requested all parts at once,
+mostly from the first announcers, and repeated them when they timed out together. Now an attestation makes a neighbour a source, so the requests at the cut are spread over all, and a full node's pending requests take at most
+300 ms of its capacity. At true size that is the whole aggregate. The simulator gives control messages priority, so it shows only the repetitions. The table has 120 full nodes at 7 Mbit/s, which need 50 parts each, in two rounds.
+
+| Variant | Repeated parts per node | Cut to model |
+|---|---|---|
+| No bound | 17; 10 | 3.43; 2.42 |
+| No bound, and a timeout that rises while most sources are late | 6; 9 | 3.17; 2.49 |
+| 150 ms, until the decision | 18; 16 | 3.49; 2.78 |
+| 150 ms, and the rising timeout | 0.5; 0.9 | 4.43; 3.65 |
+| **300 ms** | 2.3; 2.0 | 3.39; 2.61 |
+
+The bound includes the queue that light nodes cause at the sources. Without that, four slow full nodes got so little of their uplinks that the last of 30 light nodes took 57 s instead of 53 s.
+
 ## Substitutes after the cut
 
 Half a second after the cut, 8 to 13 of 64 stripes were unattested, and 3 to 7 of them then waited for a stalled holder until the `HolderTimeout`. The scenario has 201 nodes at true size, links that differ by 20%,

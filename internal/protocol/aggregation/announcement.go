@@ -90,10 +90,14 @@ func CheckAnnouncement(message []byte) error { return new(announcement).add(mess
 type source struct {
 	id genesis.Participant
 	announcement
+	// attested holds the parts of its attestations, which it serves before it announces them.
+	attested     announcement
 	messageCount int
 	// hedgedAt is when hedgeRequests last chose it.
 	hedgedAt time.Duration
 }
+
+func (s *source) serves(blob Blob) bool { return s.contains(blob) || s.attested.contains(blob) }
 
 // announcer tells the neighbours of each part as the node gets it.
 type announcer struct {

@@ -275,6 +275,9 @@ func (m *Machine) requestChunks(d *download) {
 		if d.received.Has(chunk) || flow.IsPending(chunkID{d, chunk}) {
 			continue
 		}
+		if m.isLinkFull(d, flow) {
+			return
+		}
 		peer, ok := m.selectPeer(d, flow)
 		if !ok || (d.callCounts[chunk] > 0 && !m.allowExtraCall(flow)) {
 			return
@@ -285,6 +288,13 @@ func (m *Machine) requestChunks(d *download) {
 	if !d.isHeld() && m.checkOrArmTimer(max(d.requestedAt+hedgeDelay, m.downloader.receivedAt+m.timing.BatchDelay)) {
 		m.hedgeRequests(d, flow)
 	}
+}
+
+// isLinkFull reports whether d is of the open round, and the pending requests fill a round trip and the sources' queues at the node's
+// capacity. Further ones would wait ahead of the vote's events, and then time out together (journal/early-attestations.md).
+func (m *Machine) isLinkFull(d *download, flow *flowControl) bool {
+	r, latency := m.round, m.timing.MaxRoundTrip+m.downloader.queueTime
+	return r != nil && d.blob.Round == r.number && float64(8*flow.GetTotalPendingBytes()) > r.config.CapacityMbit(r.self)*float64(latency.Microseconds())
 }
 
 func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant, flow *flowControl) {
@@ -317,14 +327,14 @@ func (m *Machine) allowExtraCall(flow *flowControl) bool {
 // every round (journal/overlapped-tail.md).
 func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
 	// While most sources owe a chunk, the limit is the own link.
-	if m.holdsForMostSources(func(peer genesis.Participant) bool { return flow.GetPendingBytes(peer) > 0 }) {
+	if m.holdsForMostSources(func(peer genesis.Participant) bool { return flow.GetPendingBytes(peer) > 0 }) || m.isLinkFull(d, flow) {
 		return
 	}
 	for _, s := range m.announcer.sources {
 		// Small parts share one announcer up to ChunkBytes. Otherwise each would take a round trip of its own.
 		pendingBytes := flow.GetPendingBytes(s.id)
 		isIdle := pendingBytes == 0 || s.hedgedAt == m.now && int64(pendingBytes)+d.size <= ChunkBytes
-		if !isIdle || !s.contains(d.blob) || m.isSlow(s.id) || flow.GetCapacity(m.now, s.id) == 0 {
+		if !isIdle || !s.serves(d.blob) || m.isSlow(s.id) || flow.GetCapacity(m.now, s.id) == 0 {
 			continue
 		}
 		s.hedgedAt = m.now
@@ -357,11 +367,11 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 	}
 	// On overloaded links all light nodes find the same sources slow, so a long download needs those too.
 	isAvoided := func(s *source) bool { return m.now < d.startedAt+m.timing.CallTimeout && m.isSlow(s.id) }
-	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) && !isAvoided(s) })
+	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.serves(d.blob) && !flow.IsOverdue(s.id) && !isAvoided(s) })
 	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+searchDelay))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
-		if (s.contains(d.blob) || isWidelyHeld && (!isAnnounced || isSearching)) && (isSearching && !isAnnounced || !isAvoided(s)) {
+		if (s.serves(d.blob) || isWidelyHeld && (!isAnnounced || isSearching)) && (isSearching && !isAnnounced || !isAvoided(s)) {
 			considerPeer(s.id)
 		}
 	}

@@ -116,3 +116,15 @@ func TestSmallPartsAreSpreadOverTheAnnouncers(t *testing.T) {
 		t.Errorf("the first announcer has %d requests, expected %d", len(light.fetches), minInitialChunks)
 	}
 }
+
+// A chunk takes 21 ms at 100 Mbit/s, so 15 exceed MaxRoundTrip.
+func TestRequestsDoNotQueueAheadOfTheVote(t *testing.T) {
+	c := newCluster(t, 13, 13, 8)
+	c.config.Settings.LinkMbit, c.partChunkCount = 100, 8
+	n := c.nodes[0]
+	n.downlinkFreeAt = time.Minute
+	c.cutRound(c.newTable(13), 0)
+	if c.RunFor(900 * time.Millisecond); len(n.fetches) != 15 {
+		t.Errorf("the node has made %d calls, expected 15", len(n.fetches))
+	}
+}

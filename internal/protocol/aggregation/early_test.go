@@ -176,3 +176,13 @@ func TestLightNodeStepsOnceMoreThanFFullNodesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatCutsFirstDownloadsFromTheAttesters(t *testing.T) {
+	c := newCluster(t, 5, 4, 4)
+	first, table := c.nodes[0], c.newTable(5)
+	c.reportEarlyStripes(table, false)
+	first.input(time.Second, func() { first.ExpectTable(c.Now(), 1, table) })
+	if c.RunFor(time.Second + 3*messageDelay); len(first.memory) != 4 {
+		t.Errorf("the node has %d parts one round trip after its cut, expected 4", len(first.memory))
+	}
+}

@@ -64,6 +64,8 @@ var mutants = [][4]string{
 	{"no hedged requests", "download.go", "\t\tm.hedgeRequests(d, flow)", ""},
 	{"hedges while most sources are busy", "download.go", "flow.GetPendingBytes(peer) > 0 })", "flow.GetPendingBytes(peer) < 0 })"},
 	{"windows count whole chunks", "machine.go", "getWindowUnit(config))", "max(ChunkBytes, getWindowUnit(config)))"},
+	{"results delay the vote", "download.go", "\t\tif m.isLinkFull(d, flow) {", "\t\tif false {"},
+	{"attesters are no sources", "announcement.go", " || s.attested.contains(blob)", ""},
 	{"hedges on a busy link", "download.go", "state.receivedAt = now", ""},
 	{"conflicts are not reported", "attestation.go", "len(claims.byKey) < 2", "true"},
 	{"no release", "download.go", "m.ready.Releases = append(m.ready.Releases, d.blob)", ""},

@@ -195,7 +195,7 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		hasProgress := false
 		switch note.Kind {
 		case gossip.NoteAttestation:
-			hasProgress = r.addSkipMessage(note) || r.addAttestation(note)
+			hasProgress = r.addSkipMessage(note) || m.addAttestation(note)
 			if note.Creator == r.self {
 				r.noteCount++
 				r.noteBytes += len(note.Body)
@@ -209,10 +209,20 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 	}
 }
 
-// addAttestation reports whether a stripe has a new attested root.
-func (r *round) addAttestation(note gossip.Note) bool {
+// addAttestation reports whether a stripe has a new attested root. A neighbour becomes a source of its parts, so that the requests at
+// the cut are spread over all, and not over the first that announce them.
+func (m *Machine) addAttestation(note gossip.Note) bool {
+	r := m.round
 	creator, _ := r.config.CreatorIndex(note.Creator)
-	return r.refreshAttested(r.tally.add(creator, note.Body))
+	stripes := r.tally.add(creator, note.Body)
+	if index := m.announcer.findSource(note.Creator); index >= 0 {
+		attested := &m.announcer.sources[index].attested
+		attested.startEdit(r.number)
+		for stripe := range stripes.All() {
+			attested.set(stripe, r.tally.stripes[stripe].byCreator[creator].root)
+		}
+	}
+	return r.refreshAttested(stripes)
 }
 
 // setTable keeps the results if table accepts the same updates as its predecessor.
