@@ -17,5 +17,5 @@ So the endorsements probably exist, and reach the others after their cuts, behin
 
 **What would not work.** A floor on the sample after two overloaded rounds, because no round counts as overloaded.
 
-**Test.** `TestOverloadOfHalfOfTheFullNodesLengthensThePeriod` is expected to fail. The simulator loses nothing at 2 Mbit/s, so the test has 1 Mbit/s,
-where it loses single updates in some rounds. Whether that has the same cause is not known.
+**Test.** `TestOverloadOfHalfOfTheFullNodesLengthensThePeriod` is expected to fail. The simulator loses nothing at 2 Mbit/s, and since the requests for results are bounded by the link, nothing at 1 Mbit/s.
+So the test has 0.7 Mbit/s, where most rounds lose updates. Whether that has the same cause is not known.

@@ -96,11 +96,10 @@ link = [{upload_mbit = 1, download_mbit = 1, round_trip = "20ms"}, {nodes = "lig
 	}
 }
 
-// See journal/bugs/bug-slow-half-keeps-the-period.md.
-func TestOverloadOfHalfOfTheFullNodesLengthensThePeriod(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected no loss from two rounds after the first on", func(t *testing.T) {
-		for _, seed := range []int{1, 2, 3} {
-			report := parseScenarioRun(t, fmt.Sprintf(`
+// requireNoLastingLoss gives two of four full nodes links of slowMbit.
+func requireNoLastingLoss(t *testing.T, slowMbit float64) {
+	for _, seed := range []int{1, 2, 3} {
+		report := parseScenarioRun(t, fmt.Sprintf(`
 seed = %d
 labs = 8
 full_nodes = 4
@@ -108,18 +107,24 @@ rounds = 12
 genesis = {round_period = "10s", link_mbit = 1000}
 model = {parameters = 1_000_000, trainer = "synthetic"}
 publish = [{advised = true}]
-link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "0-1", upload_mbit = 1, download_mbit = 1}]
-`, seed)).run(t.Context())
-			requireSafety(t, report)
-			var lossyRounds []int
-			for index, round := range report.Rounds {
-				if round.TimelyHonestAcceptedCount < 8 {
-					lossyRounds = append(lossyRounds, index+1)
-				}
-			}
-			if len(lossyRounds) > 0 && slices.Max(lossyRounds) >= lossyRounds[0]+2 {
-				t.Errorf("seed %d: rounds %v lose updates, expected no loss from two rounds after the first on", seed, lossyRounds)
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "0-1", upload_mbit = %[2]v, download_mbit = %[2]v}]
+`, seed, slowMbit)).run(t.Context())
+		requireSafety(t, report)
+		var lossyRounds []int
+		for index, round := range report.Rounds {
+			if round.TimelyHonestAcceptedCount < 8 {
+				lossyRounds = append(lossyRounds, index+1)
 			}
 		}
-	})
+		if len(lossyRounds) > 0 && slices.Max(lossyRounds) >= lossyRounds[0]+2 {
+			t.Errorf("seed %d: rounds %v lose updates, expected no loss from two rounds after the first on", seed, lossyRounds)
+		}
+	}
+}
+
+func TestSlowHalfOfTheFullNodesCostsNoLastingLoss(t *testing.T) { requireNoLastingLoss(t, 1) }
+
+// See journal/bugs/bug-slow-half-keeps-the-period.md.
+func TestOverloadOfHalfOfTheFullNodesLengthensThePeriod(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected no loss from two rounds after the first on", func(t *testing.T) { requireNoLastingLoss(t, 0.7) })
 }
