@@ -15,6 +15,6 @@ attested roots, so it takes only the outer step on trust. It signs nothing if a 
 
 **Cost.** Such a certificate proves one honest node that has computed the model and stores its aggregate, instead of f+1. That is what an attested result and an accepted piece rest on, and within the fault bound it
 suffices. Beyond it, f malicious nodes and one with a miscomputed step can get a wrong model certified while a needed node has a slow downlink. No fix avoids that, because f+1 signers may be all that are fast.
-The promise still needs f+1 running full nodes that download the aggregate in time.
+A round that agrees on a change has [no echo](bug-echo-and-removal-lose-model.md), and still waits. The promise also needs f+1 running full nodes that download the aggregate in time.
 
 **Tests.** `TestModelIsTimelyWithoutAFastFullNode`, `TestSlowNodeSignsTheStatementOfMoreThanFOthers` and `TestSlowNodeSignsNoDoubtfulStatement`.

@@ -91,9 +91,10 @@ func (m *Machine) signStatement(statement certificate.ModelStatement) {
 // echoStatement keeps the certificate from waiting for the node's download. More than f signers include a correct one, which has computed
 // the model and stores its aggregate. The node signs only while chunks still arrive a timeout later, so in every other round a whole
 // quorum has both (journal/bugs/bug-model-waits-for-slowest-full-node.md).
+// After a change of the config the signers may leave without being faulty, so such a round has no echo.
 func (m *Machine) echoStatement() {
 	r := m.round
-	if r.awaitedParts == nil || !m.isModelSigner() || !r.maySign() {
+	if r.awaitedParts == nil || r.changesConfig || !m.isModelSigner() || !r.maySign() {
 		return
 	}
 	vouched := slices.DeleteFunc(slices.Clone(r.models), func(model *certificate.Model) bool {

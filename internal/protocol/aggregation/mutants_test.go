@@ -18,6 +18,7 @@ var mutants = [][4]string{
 	{"echo despite a request to skip", "certificate.go", " || !r.maySign()", ""},
 	{"echo without permission", "certificate.go", " || !m.isModelSigner()", ""},
 	{"echo without a download", "certificate.go", "m.downloader.receivedAt >= at", "m.checkOrArmTimer(at)"},
+	{"echo in a round with a change", "certificate.go", " || r.changesConfig", ""},
 	{"second signature", "recovery.go", "r.maySignAgain || len(r.ownStatements) == 0", "true"},
 	{"recovery of a live statement", "recovery.go", "count < requiredCount", "count < requiredCount-1"},
 	{"skip trusts every signer", "recovery.go", "own, r.getBlockingCount()+r.config.FaultBound())", "own, r.getBlockingCount())"},

@@ -48,6 +48,8 @@ type round struct {
 	decision   *certificate.DecisionStatement
 	// session is the one that decision names for the node's key.
 	session certificate.Session
+	// changesConfig says that decision agrees on an amendment.
+	changesConfig bool
 	// rollback is the model to which decision returns, or nil.
 	rollback *genesis.Rollback
 	results
@@ -167,8 +169,8 @@ func (m *Machine) Decide(now time.Duration, decision certificate.Decision) {
 		return
 	}
 	r.decision, r.session = &decision.Statement, decision.Sessions.Get(r.self)
-	if next := decision.NextConfig(r.config); next != r.config && next.Rollback != nil {
-		r.rollback = next.Rollback
+	if next := decision.NextConfig(r.config); next != r.config {
+		r.changesConfig, r.rollback = true, next.Rollback
 	}
 	r.setTable(decision.Table)
 }
