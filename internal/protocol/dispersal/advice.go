@@ -106,7 +106,7 @@ func (a *advisor) computeTransferLead() time.Duration {
 	}
 	// The substitutes are found while the links still carry the primary pieces.
 	transferTime := a.estimateTransferTime(a.Layout.GetBalancedLoad() / reliableLinkShare)
-	return transferTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.RecoveryWindow()
+	return transferTime + a.timing.GossipTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.RecoveryWindow()
 }
 
 // receiveTransferTime adopts the median of the transfer times that the node and its base neighbours have measured.

@@ -31,21 +31,22 @@ func (h *holders) planSpareChunks() {
 	}
 }
 
-// selectSpareChunks returns spareChunks once the node has its active pieces of most known updates. A holder can fail just before the
-// closing, so its substitutes cannot wait for a sign of that.
+// selectSpareChunks returns spareChunks once the node has its active pieces of most known updates, and the median holder has about as
+// many, so that they delay no needed piece. A holder can fail just before the closing, so its substitutes cannot wait for a sign of that.
 func (h *holders) selectSpareChunks() update.ChunkSet {
 	if h.spareChunks == 0 {
 		return 0
 	}
-	balance := 0
+	sealedCount, completeCount := 0, 0
 	for index := range h.entries {
-		if e := &h.entries[index]; e.state == stateSealed && h.activeChunks&^e.stored == 0 {
-			balance++
-		} else if e.state == stateSealed {
-			balance--
+		if e := &h.entries[index]; e.state == stateSealed {
+			if sealedCount++; h.activeChunks&^e.stored == 0 {
+				completeCount++
+			}
 		}
 	}
-	if balance <= 0 {
+	isAhead := h.isTransferLong && completeCount > h.samples[len(h.samples)-1].medianStoredCount+h.getNoteStep()
+	if 2*completeCount <= sealedCount || isAhead {
 		return 0
 	}
 	return h.spareChunks

@@ -78,7 +78,9 @@ func (s Schedule) RecoveryWindow() time.Duration {
 }
 
 // MaxSubstitutionTime is the longest download that substitutes may leave until after the closing: 36 s.
-func (s Schedule) MaxSubstitutionTime() time.Duration { return s.RecoveryWindow() * 4 / 5 }
+func (s Schedule) MaxSubstitutionTime() time.Duration {
+	return max(s.RecoveryWindow()*4/5-s.GossipTime, 0)
+}
 
 // PublishMargin is the time that a node needs to encode, seal and store an update: 2 s.
 func (s Schedule) PublishMargin() time.Duration { return min(s.Period/8, 2*time.Second) }

@@ -17,6 +17,10 @@ import (
 // ReliableLinkShare is the share of a declared capacity on which timeouts and the publish advice count.
 const ReliableLinkShare = 0.75
 
+// While substitutes endorse, each full node emits about busyEventCount events, of eventBaseBytes and a byte per full node. 600 real
+// nodes received 14 to 20 MB of them in such a round.
+const busyEventCount, eventBaseBytes = 30, 200
+
 // LinkTimes are the durations of a round's transfers at the declared capacities.
 type LinkTimes struct {
 	// HolderTime is the time in which the busiest holder receives its pieces of all updates after the warm-up of the ring, and
@@ -24,6 +28,8 @@ type LinkTimes struct {
 	HolderTime, AggregateTime time.Duration
 	// LightTime is the least time in which all full nodes send the light nodes the aggregate.
 	LightTime time.Duration
+	// GossipTime is the time for which the events of a round with many substitutes take the link of an average surviving full node.
+	GossipTime time.Duration
 }
 
 // linkTimesCache maps a weak pointer to a genesis.Config to its LinkTimes, which take milliseconds.
@@ -76,6 +82,7 @@ func computeLinkTimes(config *genesis.Config) LinkTimes {
 		HolderTime:    getTransferTime(labCount*stripeBits, ReliableLinkShare/layout.GetFaultyLoad()),
 		AggregateTime: getTransferTime((lightCount+slowerCount)*aggregateBits, ReliableLinkShare*slowerMbit),
 		LightTime:     getTransferTime(lightCount*aggregateBits, totalMbit),
+		GossipTime:    getTransferTime(8*busyEventCount*len(capacities)*(eventBaseBytes+len(capacities)), slowerMbit/float64(slowerCount)),
 	}
 }
 

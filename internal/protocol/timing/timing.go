@@ -72,7 +72,7 @@ func (s Schedule) Dissemination() time.Duration {
 // Grace is the longest time from a round's deadline to its cut: 45 s. A short period's is up to twice as long if the substitutes
 // for f holders need that, because otherwise every round would pay for their downloads in advance (journal/exempt-substitutes.md).
 func (s Schedule) Grace() time.Duration {
-	return min(max(s.Period*3/8, min(s.HolderTime*5/4, s.Period*3/4), minGraceDisseminations*s.Dissemination()), MaxGrace)
+	return min(max(s.Period*3/8, min((s.HolderTime+s.GossipTime)*5/4, s.Period*3/4), minGraceDisseminations*s.Dissemination()), MaxGrace)
 }
 
 // Scale returns the same share of Grace that nominal is of MaxGrace.

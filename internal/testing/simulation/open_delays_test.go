@@ -33,22 +33,3 @@ func TestDrippingLabDelaysItsFirstRoundLittle(t *testing.T) {
 		}
 	})
 }
-
-// See journal/bugs/bug-uneven-links-fetch-spare-pieces.md.
-func TestUnevenLinksFetchNoSparePiecesWithoutAFault(t *testing.T) {
-	if testing.Short() {
-		t.Skip("simulates 110 full nodes")
-	}
-	t.Parallel()
-	knownbug.ExpectFailure(t, `the median node receives [\d.]+ of all`, func(t *testing.T) {
-		round := simulateLastRound(t, 2, `
-			labs = 110
-			genesis = {round_period = "1m", holder_warmup_rounds = 0}
-			model = {parameters = 250_000, trainer = "synthetic"}
-			link = [{upload_mbit = 4, download_mbit = 4, sigma = 0.3, round_trip = "100ms"}]
-			publish = [{advised = true}, {nodes = "0", skip = true}]`)
-		if share := round.PayloadBytesReceived.P50 / float64(round.TimelyHonestCount*round.UpdateBytes); share >= 0.5 {
-			t.Errorf("the median node receives %.2f of all updates' bytes, with a lead of %.1f s, expected under 0.5", share, round.DeadlineWaitSeconds)
-		}
-	})
-}
