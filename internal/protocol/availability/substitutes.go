@@ -94,6 +94,7 @@ func (p *holderPlan) hasCapacity() bool {
 	for _, creator := range p.listCandidates(p.depthLimit) {
 		if p.mayHold(creator) {
 			spareCount += math.Floor((p.loadLimit-p.getLoad(creator, p.active[creator]))*p.capacities[creator] - roundingError)
+			spareCount += float64((p.unloaded[creator] &^ p.active[creator]).Count())
 		}
 	}
 	return spareCount >= 0
@@ -137,7 +138,9 @@ func (p *holderPlan) assignSubstitutes(stripe int) (bestDepth int) {
 			heldCount++
 		default:
 			cost := p.prices[creator]
-			if p.getLoad(creator, p.active[creator].With(stripe)) >= p.loadLimit {
+			if p.unloaded[creator].Contains(stripe) {
+				cost = basePrice
+			} else if p.getLoad(creator, p.active[creator].With(stripe)) >= p.loadLimit {
 				cost *= p.overloadFactor
 			}
 			index, _ := slices.BinarySearch(candidates, cost*genesis.MaxMembers+rank)

@@ -100,3 +100,26 @@ func TestAddHoldersAddsNoneToASufficientPlan(t *testing.T) {
 		t.Errorf("the stripes are %x, expected %x", second, first)
 	}
 }
+
+// A slow creator is needed for fewer stripes than it ranks early in, so it matters which ones it gets.
+func TestSubstitutesKeepTheStripesThatTheyHaveStored(t *testing.T) {
+	layout := newDrawnLayout(200, 0, nil).ScaleCapacities(func(creator genesis.Creator) float64 { return 0.6 + float64(creator%5)/5 })
+	hasFailed := func(_ int, creator genesis.Creator) bool { return creator < 66 }
+	stored := make([]StripeSet, 200)
+	for creator := range genesis.Creator(200) {
+		for _, stripe := range layout.SortByRank(layout.GetStripes(), creator)[:int(layout.GetCapacity(creator)/50)] {
+			stored[creator] = stored[creator].With(stripe)
+		}
+	}
+	getRemainingLoad := func(active []StripeSet, _ int) float64 {
+		for creator := range active {
+			active[creator] &^= stored[creator]
+		}
+		clear(active[:66])
+		return layout.ComputeLoad(active)
+	}
+	load, unawareLoad := getRemainingLoad(layout.AddHolders(layout.primaryStripes, stored, hasFailed)), getRemainingLoad(layout.FindHolders(hasFailed))
+	if t.Log(load, unawareLoad); load > 0.85*unawareLoad {
+		t.Errorf("the remaining load is %v, expected at most 85%% of the %v of a plan that ignores the stored stripes", load, unawareLoad)
+	}
+}

@@ -102,7 +102,7 @@ func (r *roundState) getUploadTime(mbit float64) time.Duration {
 // computeTransferLead returns the lead with which the declared capacities suffice if f holders fail at the deadline.
 func (a *advisor) computeTransferLead() time.Duration {
 	if a.needsSparePieces() {
-		return a.estimateTransferTime((a.Layout.GetFaultyLoad() - a.getDeferrableLoad()) / reliableLinkShare)
+		return a.estimateTransferTime(a.getPrefetchLoad() / reliableLinkShare)
 	}
 	// The substitutes are found while the links still carry the primary pieces.
 	transferTime := a.estimateTransferTime(a.Layout.GetBalancedLoad() / reliableLinkShare)

@@ -77,7 +77,7 @@ func (h *holders) addSubstitutes(hasFailed []bool) {
 		}
 	}
 	isReplaced := func(stripe int, creator genesis.Creator) bool { return h.replaced[creator].Contains(stripe) }
-	h.activeByCreator, h.activeDepth = h.measured.AddHolders(h.activeByCreator, make([]availability.StripeSet, len(hasFailed)), isReplaced)
+	h.activeByCreator, h.activeDepth = h.measured.AddHolders(h.activeByCreator, h.prefetched, isReplaced)
 }
 
 // getKeptChunks returns the primary chunks that are not deferred. There is at least one.

@@ -37,6 +37,8 @@ type holders struct {
 	primaryChunks update.ChunkSet
 	// spareChunks are fetched before any holder fails (spare_pieces.go).
 	spareChunks update.ChunkSet
+	// prefetched holds the stripes that each creator has by the deadline, if there are spare pieces. The plan prefers them.
+	prefetched []availability.StripeSet
 	// holderTimeout is the HolderTimeout, and longer in an early round and while the CPU is saturated. Substitutes would then add to the delay that they react to.
 	holderTimeout time.Duration
 	// isTransferLong says that progress notes can spread before the transfer ends.

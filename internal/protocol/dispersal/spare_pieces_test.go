@@ -21,7 +21,7 @@ func TestLeadAndSparePiecesOfSixHundredFullNodes(t *testing.T) {
 	}{
 		"uneven": {40e6, 0, []float64{400, 720, 820, 890, 960, 1040, 1120, 1220, 1360, 1640}, 2 * time.Minute, 2 * time.Second, 3 * time.Second, false},
 		"absent": {40e6, 120, []float64{1000}, 2 * time.Minute, 2 * time.Second, 3 * time.Second, false},
-		"small":  {625e3, 0, []float64{16}, time.Minute, 12 * time.Second, 17 * time.Second, true},
+		"small":  {625e3, 0, []float64{16}, time.Minute, 15 * time.Second, 20 * time.Second, true},
 	} {
 		config := testnetwork.New(600, 600, func(file *genesis.File) {
 			file.Model.Tensors[0].Shape, file.Settings.RoundPeriod = []int{test.parameterCount}, genesis.Duration(test.period)

@@ -17,9 +17,9 @@ import (
 // ReliableLinkShare is the share of a declared capacity on which timeouts and the publish advice count.
 const ReliableLinkShare = 0.75
 
-// While substitutes endorse, each full node emits about busyEventCount events, of eventBaseBytes and a byte per full node. 600 real
-// nodes received 14 to 20 MB of them in such a round.
-const busyEventCount, eventBaseBytes = 30, 200
+// While substitutes endorse, each full node emits about busyEventCount events, of eventBaseBytes and half a byte per full node.
+// 600 real nodes received 20 MB of them in such a round, and 200 simulated ones 5 MB.
+const busyEventCount, eventBaseBytes = 40, 500
 
 // LinkTimes are the durations of a round's transfers at the declared capacities.
 type LinkTimes struct {
@@ -82,7 +82,7 @@ func computeLinkTimes(config *genesis.Config) LinkTimes {
 		HolderTime:    getTransferTime(labCount*stripeBits, ReliableLinkShare/layout.GetFaultyLoad()),
 		AggregateTime: getTransferTime((lightCount+slowerCount)*aggregateBits, ReliableLinkShare*slowerMbit),
 		LightTime:     getTransferTime(lightCount*aggregateBits, totalMbit),
-		GossipTime:    getTransferTime(8*busyEventCount*len(capacities)*(eventBaseBytes+len(capacities)), slowerMbit/float64(slowerCount)),
+		GossipTime:    getTransferTime(8*busyEventCount*len(capacities)*(eventBaseBytes+len(capacities)/2), slowerMbit/float64(slowerCount)),
 	}
 }
 
