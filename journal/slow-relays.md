@@ -29,6 +29,8 @@ Simulated, 300 full nodes at three sites, one seed. Cells give the median node's
 
 Both together are within 0.1 s of flooding, for a fifth of its bytes. Neither needs to know which hosts will be slow, unlike trees that follow the previous round's lag, which were therefore not built.
 
+On three seeds that were not used for tuning, the worst vote fell from 2.34 to 0.98 s with the slow quarter, and from 2.90 to 0.95 s in `agreement/300-stalling-relays`.
+
 ## Where second copies lose
 
 | Case | Hedged requests alone | With second subscriptions | Rule |
@@ -94,3 +96,6 @@ Most events are flushes, and the holders' timeouts grow with the batch.
 | 0.5 to 0.6 | CPU time on shared hosts | A real vote without updates takes 1.3 to 1.4 s and 0.58 CPU-seconds per node, at 0.4 cores. The core alone needs 0.16 for a whole round; the rest is messages, wakeups and slower cores |
 | 2 to 3, behind a FIFO bottleneck of 14 Mbit/s | The results queue in front of every hop | Over kernel TCP the closing took 0.26 s on idle links, and the vote 3.6 to 4.7 s. Each node sent 1.3 MB of payload in the 0.4 s after its cut, and received 4.3 MB until the decision. The simulator and the emulated links give control messages priority, and hide this |
 | About 3, on such links | Events with verdicts during a long transfer | 13,500 events and 10.9 MB of control traffic, against 3,600 and 5.5 MB in a round whose transfer ended before the closing |
+| 7 to 12, if 30% are cut off | The quorum then needs nearly every other node, also those whose CPU is seconds behind the events | 150 simulated nodes with three events per second each, of which 15% have a fortieth of the CPU speed: the median node waits 5 to 7 s for a quorum of cuts. Both mechanisms together gain 0.9 s in one seed. Without the slowest hosts the vote takes 1.3 s |
+
+Letting a saturated node send hedged requests after its cut gained 0.3 and 0.6 s of that last case, in two seeds. It is not kept, because its cost on one saturated machine could not be measured.
