@@ -17,11 +17,11 @@ Simulated, with `scenarios/scale/201-stalling-hosts.toml`. Cells are seconds fro
 (`TestFullNodeWithTheSlowestSupportedUplinkCountsFromItsFirstRound`). Small results travel during the vote anyway.
 
 **Wrong guess: that a saturated CPU has no time for a guess.** The first version made none there. On 600 real nodes, with sizes divided by 16, the model still followed the cut by 3.7 and 3.8 s.
-A third of the nodes were saturated at some time. The slowest had two stripes 5 s before the cut, and attested them 3.9 s after it. The exception is removed.
+A third of the nodes were saturated at some time. The slowest had two stripes 5 s before the cut, and attested them 3.9 s after it. The exception is removed. In a simulated copy, with 6% of the nodes at a twelfth of the speed and 70 short pauses, that and the next change took the median from 3.0 s to 1.2 and 1.3 s.
 
 **Guessing during the transfer.** Once holders fetched stripe by stripe, one withholding lab kept every stripe incomplete until the transfer's end, because its update stalls only then. An update that is unseen 3 s after its header
 now leaves the guess, as does one that an eighth of a stripe's holders refuse. Attestations go in batches of a sixth of the primary stripes, at first of half, so that they do not use up their notes. With three withholders and three malformed updates in the
-scenario of the last section, the model takes 8.16 s instead of 8.28 s without pauses, and with them 8.63 and 9.30 s instead of 9.14 and 9.39 s. Counting the 3 s from the closing gained nothing: the slow CPUs need the lead.
+scenario of [the substitutes](#substitutes-after-the-cut), the model takes 8.16 s instead of 8.28 s without pauses, and with them 8.63 and 9.30 s instead of 9.14 and 9.39 s. Counting the 3 s from the closing gained nothing: the slow CPUs need the lead.
 
 ## The download of the results
 
@@ -30,8 +30,6 @@ With early attestations the slowest 1% of the labs waited for their own download
 - Its link still carried pieces for 0.6 s after the cut, so no chunk arrived within the hedge delay, and it repeated 32 requests. A node now repeats none while most of its sources owe a chunk.
 - A first window was two chunks of 256 KiB, which is five or more parts of a smaller model. The first announcers therefore got all requests. Windows now count in parts if those are smaller.
 
-A node on a slow CPU cuts up to 3 s after the others. It now downloads their announced results before that, which gains the slowest 1% 0.4 to 1.2 s where 6% of the nodes have a tenth of the others' speed.
-
 | Simulated; seconds from the cut | Before | After | Limit of the links |
 |---|---|---|---|
 | `201-uneven-hosts`, the 99th percentile | 2.81 | 2.57 | 0.9 |
@@ -39,6 +37,8 @@ A node on a slow CPU cuts up to 3 s after the others. It now downloads their ann
 | 10 full nodes at 3.5 Mbit/s and 20 light ones, the last; worse of two seeds | 35.1 | 33.0 | 30.7 |
 | 15 at 100 Mbit/s and 45 light ones | 7.4 | 7.2 | 6.0 |
 | 45 at about 250 Mbit/s and 105 light ones | 3.04 | 3.00 | 2.0 |
+
+A node on a slow CPU cuts up to 3 s after the others. It now downloads their announced results before that, which gains the slowest 1% 0.4 to 1.2 s where 6% of the nodes have a tenth of the others' speed. Pausing its requests for pieces as well gained nothing.
 
 **On links without priority the results delayed the vote.** With kernel TCP, 600 nodes at 14 Mbit/s received 4.3 MB for an aggregate of 2.1 MB, and their vote took 3.6 to 4.7 s. Each had requested all parts at once,
 mostly from the first announcers, and repeated them when they timed out together. Now an attestation makes a neighbour a source, so the requests at the cut are spread over all, and a full node's pending requests take at most
@@ -72,5 +72,28 @@ Without pauses the last rule but one costs 1.5 to 2% more bytes and gains nothin
 and each late attestation changed the plan, so substitutes at ranks up to 92 began and dropped stripes. Ranks are monotonic, and a node keeps a stripe that it has begun.
 
 **Slow CPUs are not helped.** With 4% of the nodes at an eighth of the speed, nearly every stripe has such a holder, and replacing them takes as long as their 3 s of computation.
+Attesting each stripe of a slow batch by itself gained 0.1 to 0.2 s of 3.5 s, for 6 to 12% more bytes, and is not kept.
 
 **Failed: hedging beside the plan's substitutes.** With 14 of 45 holders that lie, the model took 21.1 s instead of 17.4 s, because the hedged stripes took the links from the planned ones.
+
+## Result
+
+`201-stalling-hosts` on three new seeds, with the changes to the transfer and the vote of the same release. Cells are seconds.
+
+| | Sync time | Cut to decision | Cut to model |
+|---|---|---|---|
+| Before | 12.1, 12.1, 12.1 | 0.98, 1.17, 1.11 | 4.24, 4.50, 4.18 |
+| After | 8.9, 7.5, 7.9 | 0.76, 0.77, 0.77 | 1.68, 0.94, 0.94 |
+
+On 600 real nodes with kernel TCP, before the last changes of the download, the median model followed the decision by 0.1 to 0.3 s in seven rounds.
+
+## What stands in the way
+
+| Seconds | Cause | Evidence |
+|---|---|---|
+| 0.7, in about half of the seeds | A stripe lacks a whole holder at the cut | The first seed above. A substitute starts after 0.2 s, and its small windows take 1 s for a stripe that its link carries in 0.45 s |
+| Up to 3 | With advised publishes, no holder can compute before the keys arrive, so the model waits for the slowest needed CPU | The slow CPUs above. Four stripes at true size take 1.1 CPU-seconds |
+| Up to 3, for those labs | A saturated host reads the vote late | It cuts 3 s after the others, and has the model 0.7 s after its decision |
+| 0.1 to 0.3 | The outer step and its fsync follow the decision | `BenchmarkStepModel` takes 0.1 s on 3 cores. Stepping earlier needs a second model in memory, or a reload from the checkpoint that an adversary could provoke, and was not built |
+| 5 of 50 | With 14 adjacent liars among 45 holders, the substitutes' five stripes take 19 s instead of 14 s | The liars fetch too. In a quarter-size copy, serving them last gained 0.4 to 1.0 s of 17, and fetching update by update 0 to 0.6 s. Neither is kept |
+| The whole transfer | Only full nodes send the aggregate | Light nodes finish within 1.1 to 1.5 times the time that those uplinks need. They accept no connection, so they [cannot serve each other](bugs/bug-late-model-behind-slow-full-nodes.md) |

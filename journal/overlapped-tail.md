@@ -116,5 +116,5 @@ A part of 64 has 18 tiles, so its last ones left cores idle. Two parts at a time
 
 - **Writing each result to the aggregate's file as it arrives** would hide about 0.05 s.
 - **Applying before the decision** needs a second copy of the model, 320 MB, to gain at most the 0.05 s of the step.
-- **Aggregating before the cut** would hide up to 0.5 s at 45 full nodes, but one cheating lab makes the work useless.
+- **Aggregating before the cut** would hide up to 0.5 s at 45 full nodes, but one cheating lab makes the work useless. It was [built later](early-attestations.md).
 - **Nodes at 400 Mbit/s** finish about 1.4 s after the others in the stand-in. Stopping their fetches at the cut gained 0.1 s.
