@@ -125,3 +125,24 @@ func TestNodeCompletesWholeUpdatesInTheSecondHalfOfTheGracePeriod(t *testing.T) 
 	}
 	f.requireStored(labs[0], primaryChunks)
 }
+
+// Slow servers would otherwise keep up with the correct holders, at the cost of their uplinks.
+func TestOnlyAnAdvancedHolderOfADrawnRingGetsCreditForAReserveStripe(t *testing.T) {
+	for _, isDrawn := range []bool{false, true} {
+		f := newFixture(t, true, 1000, func(file *genesis.File) {
+			if isDrawn {
+				drawRing(file)
+			}
+		})
+		peer := f.getPeerAt(14)
+		f.connect(peer)
+		f.closeRound(lightLab)
+		f.findPeer(peer).sentCount = initialCredit
+		for endorsedCount, hasCredit := range map[int]bool{labCount / 4: false, labCount / 2: isDrawn} {
+			f.holders.endorsedCounts[peer].own = endorsedCount
+			if use := f.uploads.getQuotaUse(f.findPeer(peer)); use < 1 != hasCredit {
+				t.Errorf("drawn %t: with %d endorsed pieces the peer has used %.2f of its quota", isDrawn, endorsedCount, use)
+			}
+		}
+	}
+}

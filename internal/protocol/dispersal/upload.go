@@ -63,8 +63,9 @@ func (u *uploads) getQuotaUse(p *peer) float64 {
 			stripes &^= u.Layout.GetPrimaryStripes(creator)
 		}
 		stripeCount := stripes.Count()
-		// After the closing it may fetch a reserve stripe, which is in no plan.
-		if u.closedAt.IsSet() {
+		// Once it has endorsed half of its pieces it may fetch a reserve stripe, which is in no plan. On a fixed ring it has delivered
+		// enough to the holders of that stripe by then.
+		if u.Layout.IsDrawn() && 2*u.holders.endorsedCounts[creator].own >= u.labCount {
 			stripeCount++
 		}
 		credit += stripeCount * 3 * u.labCount * u.Geometry.GetSegmentsPerPiece() / sourceCount
