@@ -93,13 +93,16 @@ func TestUnverifiedItemsMoveNoUpstream(t *testing.T) {
 // The faulty nodes are the upstream of the publisher everywhere, withhold its header, claim further events, and have raised
 // every duplicate score. In one variant the publisher reaches only node 1, as in a network of many hops.
 func TestHeaderSpreadsWithinTheMarginOfAConfirmation(t *testing.T) {
+	runWithAndWithoutHedging(t, checkHeaderSpread)
+}
+
+func checkHeaderSpread(t *testing.T, discardsGaps bool) {
 	for _, count := range []int{4, 7, 13} {
 		for _, hasOneNeighbor := range []bool{false, true} {
 			t.Run(fmt.Sprint(count, hasOneNeighbor), func(t *testing.T) {
 				honestCount := count - (count-1)/3
 				n := newNetworkWithScriptedNodes(t, count, honestCount)
-				// A faulty neighbour can attract the hedged request, so the repair alone must suffice.
-				n.discardsGaps = true
+				n.discardsGaps = discardsGaps
 				n.filter = func(from, to int, message []byte) []byte {
 					if hasOneNeighbor && from == 0 && to != 1 {
 						return nil
@@ -159,9 +162,13 @@ func TestHeaderNearTheDeadlineCrossesTwoHopsWithoutASubscription(t *testing.T) {
 
 // Only node 1 is linked to the publisher, and only node 2 to node 1, so the other honest nodes need a repair.
 func TestHeaderIsRepairedAtItsThirdHopWithinTheMarginOfAConfirmation(t *testing.T) {
+	runWithAndWithoutHedging(t, checkHeaderRepair)
+}
+
+func checkHeaderRepair(t *testing.T, discardsGaps bool) {
 	const nodeCount, honestCount = 13, 9
 	n := newNetworkWithScriptedNodes(t, nodeCount, honestCount)
-	n.discardsGaps = true
+	n.discardsGaps = discardsGaps
 	n.filter = func(from, to int, message []byte) []byte {
 		if from < 2 && to != from+1 {
 			return nil

@@ -14,11 +14,11 @@ func getSiteDelay(from, to int) time.Duration {
 	return [3][3]time.Duration{{1, 50, 90}, {50, 1, 125}, {90, 125, 1}}[from%3][to%3] * time.Millisecond
 }
 
-// measureFinality returns the time from the first cut to the last certificate, on the trees alone. Without pings the trees minimize hops.
+// measureFinality returns the time from the first cut to the last certificate. Without pings the trees minimize hops.
 // The first liarCount nodes claim that all their links have no delay.
-func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Duration {
+func measureFinality(t testing.TB, count, liarCount int, hasPings, discardsGaps bool) time.Duration {
 	n := newNetwork(t, count)
-	n.getDelay, n.adoptsDecisions, n.discardsGaps = getSiteDelay, false, true
+	n.getDelay, n.adoptsDecisions, n.discardsGaps = getSiteDelay, false, discardsGaps
 	n.connectAll()
 	for index, node := range n.nodes {
 		if !hasPings || index < liarCount {
@@ -39,11 +39,14 @@ func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Dur
 
 func TestTreesMinimizeDelayDespiteFalseClaims(t *testing.T) {
 	const count = 61
-	byHops := measureFinality(t, count, 0, false)
-	byDelay, withLiars := measureFinality(t, count, 0, true), measureFinality(t, count, count/3, true)
-	if byDelay > byHops*3/4 || withLiars > 2*byHops {
-		t.Errorf("finality is %v with trees of fewest hops, %v with least delay, and %v with false claims", byHops, byDelay, withLiars)
-	}
+	// Hedged requests would shorten the trees of fewest hops.
+	byHops := measureFinality(t, count, 0, false, true)
+	runWithAndWithoutHedging(t, func(t *testing.T, discardsGaps bool) {
+		byDelay, withLiars := measureFinality(t, count, 0, true, discardsGaps), measureFinality(t, count, count/3, true, discardsGaps)
+		if byDelay > byHops*3/4 || withLiars > 2*byHops {
+			t.Errorf("finality is %v with trees of fewest hops, %v with least delay, and %v with false claims", byHops, byDelay, withLiars)
+		}
+	})
 }
 
 func TestCreatorIsLostOnlyByTheClaimsOfOverTwoThirdsOfItsNeighbors(t *testing.T) {
@@ -68,7 +71,7 @@ func BenchmarkThreeSites(b *testing.B) {
 			b.Run(fmt.Sprintf("nodes=%d/trees=%s", count, trees), func(b *testing.B) {
 				liarCount := map[string]int{"false-claims": (count - 1) / 3}[trees]
 				for b.Loop() {
-					b.ReportMetric(measureFinality(b, count, liarCount, trees != "hops").Seconds(), "finality-s")
+					b.ReportMetric(measureFinality(b, count, liarCount, trees != "hops", false).Seconds(), "finality-s")
 				}
 			})
 		}
@@ -80,9 +83,9 @@ const spreadResolution = 5 * time.Millisecond
 
 // measureSpreadAfterCrashes returns the time in which every header reaches every node. A tenth of the nodes crash after
 // the first link notes, and the others publish 5 s later.
-func measureSpreadAfterCrashes(n *network, reportsLosses bool) time.Duration {
+func measureSpreadAfterCrashes(n *network, reportsLosses, discardsGaps bool) time.Duration {
 	count := len(n.nodes)
-	n.getDelay, n.adoptsDecisions, n.discardsGaps = getSiteDelay, false, true
+	n.getDelay, n.adoptsDecisions, n.discardsGaps = getSiteDelay, false, discardsGaps
 	n.connectAll()
 	n.RunUntil(4 * time.Second)
 	for index := range count / 10 {
@@ -139,11 +142,15 @@ func TestTreesAvoidLinksThatAreLostDuringTheRound(t *testing.T) {
 	const count = 80
 	runForEachVersion(t, func(t *testing.T, version int) {
 		n := newNetworkOfVersion(t, count, version)
-		with, without := measureSpreadAfterCrashes(n, true), measureSpreadAfterCrashes(newNetworkOfVersion(t, count, version), false)
+		// Hedged requests would hide a tree that leads through a lost link.
+		with, without := measureSpreadAfterCrashes(n, true, true), measureSpreadAfterCrashes(newNetworkOfVersion(t, count, version), false, true)
 		// A repair is a timeout, a request and a reply. It may start before the other headers have spread.
 		limit, repairTime := n.computeDiameter()+spreadResolution, n.nodes[0].timing.RepairTimeout()+2*n.delay
 		if with > limit || without <= limit || without < repairTime {
 			t.Errorf("the headers spread in %v with notes of the lost links and in %v without, expected at most %v and at least %v", with, without, limit, repairTime)
+		}
+		if hedged := measureSpreadAfterCrashes(newNetworkOfVersion(t, count, version), true, false); hedged > limit {
+			t.Errorf("the headers spread in %v with hedged requests, expected at most %v", hedged, limit)
 		}
 	})
 }

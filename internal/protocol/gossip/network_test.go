@@ -68,6 +68,13 @@ func runForEachVersion(t *testing.T, test func(t *testing.T, version int)) {
 	}
 }
 
+// runWithAndWithoutHedging runs test with each value of network.discardsGaps. A faulty neighbour can attract every hedged request, so
+// the repairs alone must suffice.
+func runWithAndWithoutHedging(t *testing.T, test func(t *testing.T, discardsGaps bool)) {
+	t.Run("hedged", func(t *testing.T) { test(t, false) })
+	t.Run("unhedged", func(t *testing.T) { test(t, true) })
+}
+
 func newNetworkOfVersion(t testing.TB, count, version int) *network {
 	return newNetworkOf(t, testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes, file.Settings.ProtocolVersion = 1, version }))
 }

@@ -36,8 +36,12 @@ func TestEachEventArrivesOnce(t *testing.T) {
 }
 
 func TestTreesAreRepairedAroundFrozenNodes(t *testing.T) {
+	runWithAndWithoutHedging(t, checkTreeRepair)
+}
+
+func checkTreeRepair(t *testing.T, discardsGaps bool) {
 	n := newNetwork(t, 40)
-	n.discardsGaps = true
+	n.discardsGaps = discardsGaps
 	n.connectAll()
 	n.RunUntil(time.Second)
 	for _, node := range n.nodes[:n.Config.FaultBound()] {
@@ -46,7 +50,7 @@ func TestTreesAreRepairedAroundFrozenNodes(t *testing.T) {
 	n.publishAll(time.Second)
 	n.RunUntil(testDeadline + 3*time.Second)
 	n.requireDecision()
-	if total := n.sumStatistics(); total.RepairRequests == 0 || total.DuplicateItems*10 > total.ItemsReceived {
+	if total := n.sumStatistics(); total.HedgedRequests+total.RepairRequests == 0 || total.DuplicateItems*10 > total.ItemsReceived {
 		t.Errorf("%+v", total)
 	}
 }
