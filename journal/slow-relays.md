@@ -68,6 +68,9 @@ A simulation with the same share of hedged requests has 200 nodes at 15% of the 
 
 The link is idle after the cut, so slower links afford them then. Just above that threshold, with 300 nodes on 22 Mbit/s and no stall, they delay the model by 0.07 s.
 
+With second subscriptions from the cut on, and the other changes of version 6, the real vote took 1.45 s, against 2.26 s for 0.5.0 on the same hosts. That is one run each, in which other tenants took 18% of the busy time.
+The slowest 1% of the nodes had the model 1.95 s after the median one, against 0.18 s under 0.5.0, in which all had waited for late attestations. They were already 1.2 s late at the cut; their CPU time was not traced.
+
 With `localnet` and 40 nodes on one machine, of which 15% are paused for a second at any time, the vote took 1.37 to 1.77 s before and 0.85 to 1.61 s after; the means of eight rounds are 1.54 and 1.07 s.
 With 150 nodes that saturate four cores, nothing is slower than the rest and hedging cannot gain. Three alternating pairs of runs took 17% longer with it, and a fourth 17% less, on a machine whose speed varied that much.
 
