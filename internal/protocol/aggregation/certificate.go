@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -26,8 +25,6 @@ type signatures struct {
 	// isSkipped is true once the node's model of the round is its base model. It never becomes false again.
 	isSkipped   bool
 	isCertified bool
-	// echoAt is the time from which a chunk of the aggregate makes the node sign the statement of more than f others.
-	echoAt machine.Deadline
 }
 
 // addSignature reports whether the note may allow progress.
@@ -47,7 +44,7 @@ func (r *round) addSignature(note gossip.Note) bool {
 	if note.Creator == r.self && !slices.Contains(r.ownStatements, statement) {
 		r.ownStatements = append(r.ownStatements, statement)
 	}
-	return len(*list) == r.config.FaultBound()+1 || len(*list) >= r.config.Quorum()
+	return len(*list) >= r.config.Quorum()
 }
 
 // advanceCertificate signs the computed model, and outputs the certificate once the chain can take it.
@@ -61,10 +58,13 @@ func (m *Machine) advanceCertificate() {
 		ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot, Standings: m.model.standings.Value,
 	}
 	if m.model.state == stateComputed && m.model.Round == r.number && m.isModelSigner() && r.maySign() && m.inheritStandings(&statement) {
-		statement.SetFragmentHashes(m.model.Fragments)
-		m.signStatement(statement)
+		r.maySignAgain = false
+		if !slices.Contains(r.ownStatements, statement) {
+			r.ownStatements = append(r.ownStatements, statement)
+			statement.SetFragmentHashes(m.model.Fragments)
+			m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteModel, Body: gossip.EncodeModelNote(statement)})
+		}
 	}
-	m.echoStatement()
 	quorum := r.config.Quorum()
 	for _, model := range r.models {
 		if len(model.Certificate.Signatures) < quorum || m.decision == nil || model.Statement.DecisionDigest != statement.DecisionDigest {
@@ -75,39 +75,6 @@ func (m *Machine) advanceCertificate() {
 			m.ready.Certificate = &certificate.Model{Statement: certified}
 			m.ready.Certificate.Certificate.Signatures = slices.Clone(model.Certificate.Signatures[:quorum])
 		}
-	}
-}
-
-// signStatement takes a statement with its FragmentHashes.
-func (m *Machine) signStatement(statement certificate.ModelStatement) {
-	r, body := m.round, gossip.EncodeModelNote(statement)
-	r.maySignAgain, statement.FragmentHashes = false, ""
-	if !slices.Contains(r.ownStatements, statement) {
-		r.ownStatements = append(r.ownStatements, statement)
-		m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteModel, Body: body})
-	}
-}
-
-// echoStatement keeps the certificate from waiting for the node's download. More than f signers include a correct one, which has computed
-// the model and stores its aggregate. The node signs only while chunks still arrive a timeout later, so in every other round a whole
-// quorum has both (journal/bugs/bug-model-waits-for-slowest-full-node.md).
-// After a change of the config the signers may leave without being faulty, so such a round has no echo.
-func (m *Machine) echoStatement() {
-	r := m.round
-	if r.awaitedParts == nil || r.changesConfig || !m.isModelSigner() || !r.maySign() {
-		return
-	}
-	vouched := slices.DeleteFunc(slices.Clone(r.models), func(model *certificate.Model) bool {
-		return len(model.Certificate.Signatures) <= r.config.FaultBound()
-	})
-	if len(vouched) != 1 {
-		return
-	}
-	statement := vouched[0].Statement
-	r.echoAt.Arm(m.now + m.timing.FallbackTimeout)
-	if at, _ := r.echoAt.Get(); m.downloader.receivedAt >= at && statement.DecisionDigest == r.decision.Digest() &&
-		statement.AggregateRoot == ComputeAggregateRoot(r.config, r.awaitedParts) && m.addFragmentHashes(&statement) {
-		m.signStatement(statement)
 	}
 }
 

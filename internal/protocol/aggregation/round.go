@@ -48,8 +48,6 @@ type round struct {
 	decision   *certificate.DecisionStatement
 	// session is the one that decision names for the node's key.
 	session certificate.Session
-	// changesConfig says that decision agrees on an amendment.
-	changesConfig bool
 	// rollback is the model to which decision returns, or nil.
 	rollback *genesis.Rollback
 	results
@@ -80,8 +78,8 @@ type results struct {
 	retryAt     time.Duration
 	// unsupplied are the parts with a known root whose download has had no chunk for CallTimeout, nor has any other.
 	unsupplied availability.StripeSet
-	// parts is the aggregate, while the node holds all of it. awaitedParts is the aggregate while the node has only all of its roots.
-	parts, awaitedParts []Blob
+	// parts is the aggregate, while the node holds all of it.
+	parts []Blob
 }
 
 // OpenRound starts a round on a full node of config, and replaces the open one.
@@ -169,8 +167,8 @@ func (m *Machine) Decide(now time.Duration, decision certificate.Decision) {
 		return
 	}
 	r.decision, r.session = &decision.Statement, decision.Sessions.Get(r.self)
-	if next := decision.NextConfig(r.config); next != r.config {
-		r.changesConfig, r.rollback = true, next.Rollback
+	if next := decision.NextConfig(r.config); next != r.config && next.Rollback != nil {
+		r.rollback = next.Rollback
 	}
 	r.setTable(decision.Table)
 }
@@ -302,11 +300,9 @@ func (m *Machine) advanceResults() {
 			r.unsupplied = r.unsupplied.With(index)
 		}
 	}
-	r.parts, r.awaitedParts = nil, nil
+	r.parts = nil
 	if active == r.indexes {
 		r.parts = ListParts(r.number, roots.values[:active.Count()])
-	} else if roots.indexes == r.indexes {
-		r.awaitedParts = ListParts(r.number, roots.values[:r.indexes.Count()])
 	}
 	if r.number <= m.certifiedRound {
 		m.setDemand(0)

@@ -205,3 +205,20 @@ func TestDamagedDownloadIsFetchedAgain(t *testing.T) {
 		t.Errorf("the node has requested %d chunks, expected each of %d twice", len(joiner.fetches), checkpointChunks)
 	}
 }
+
+// See journal/bugs/bug-echo-and-removal-lose-model.md.
+func TestCertificateWaitsForAQuorumThatStoresTheAggregate(t *testing.T) {
+	c := newCluster(t, 4, 4, 4)
+	slow, table := c.nodes[3], c.newTable(4)
+	slow.chunkTime = 20 * time.Second
+	c.cutRound(table, 0)
+	c.RunFor(2 * time.Second)
+	c.nodes[0].isDown = true
+	c.decideRound(0, table, "")
+	for c.getOpenRound() == 1 && c.Now() < time.Hour {
+		c.RunFor(time.Second)
+	}
+	if c.getOpenRound() != 2 || slow.stepCount != 1 {
+		t.Errorf("round %d is open after %d steps of the slow node, expected round 2 after one", c.getOpenRound(), slow.stepCount)
+	}
+}
