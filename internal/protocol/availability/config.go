@@ -113,6 +113,11 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 	layout.isDrawn, layout.capacities = true, listCapacities(config, cmp.Or(reference.Config, config))
 	layout.faultyLoad = max(layout.EstimateLoad(layout.selectFastest()), layout.GetPrimaryLoad())
 	layout.balancedLoad = layout.faultyLoad
+	for participant, value := range reference.Table {
+		if value.Kind == certificate.Missing && config.Weight(genesis.Participant(participant)) > 0 {
+			layout.missingLabCount++
+		}
+	}
 	for creator, participant := range config.FullNodes {
 		// An exempt creator holds no stripe, and needs one for its approvals.
 		stripes := cmp.Or(layout.primaryStripes[creator], StripeSet(0).With(config.GetAuditStripe(participant)%key.stripeCount))

@@ -52,6 +52,7 @@ type Layout struct {
 	// capacities are in Mbit/s, by creator. They are 1 in the result of New.
 	capacities               []float64
 	faultyLoad, balancedLoad float64
+	missingLabCount          int
 }
 
 // New returns the fixed ring for parameters. It panics if a count is out of range.
@@ -159,6 +160,9 @@ func (l *Layout) listCandidates(depth int) []genesis.Creator {
 	}
 	return l.ring
 }
+
+// GetMissingLabCount returns the number of labs that were missing in the Reference of a drawn ring, and still have weight.
+func (l *Layout) GetMissingLabCount() int { return l.missingLabCount }
 
 // GetReplicationFactor returns the number of holders of each stripe while nothing fails.
 func (l *Layout) GetReplicationFactor() int {

@@ -106,7 +106,19 @@ func (a *advisor) computeTransferLead() time.Duration {
 	}
 	// The substitutes are found while the links still carry the primary pieces.
 	transferTime := a.estimateTransferTime(a.Layout.GetBalancedLoad() / reliableLinkShare)
-	return transferTime + a.timing.GossipTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.RecoveryWindow()
+	lead := transferTime + a.timing.GossipTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.RecoveryWindow()
+	return max(lead, a.computeOverlappedLead())
+}
+
+// computeOverlappedLead returns the lead with which the primary pieces of a drawn ring arrive as the wait for a withheld update ends. The model
+// could not come sooner with a shorter one, and only after the closing do events and reserve stripes share the links.
+func (a *advisor) computeOverlappedLead() time.Duration {
+	if !a.Layout.IsDrawn() {
+		return 0
+	}
+	presentShare := 1 - float64(a.Layout.GetMissingLabCount())/float64(a.labCount+1)
+	transferTime := a.estimateTransferTime(a.Layout.GetPrimaryLoad()*presentShare) + a.timing.GossipTime
+	return transferTime - a.timing.PublishMargin() - a.timing.HeaderSpread() - a.timing.Dissemination() - a.timing.StragglerTimeout()
 }
 
 // receiveTransferTime adopts the median of the transfer times that the node and its base neighbours have measured.

@@ -11,7 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// The first roster has log-normal capacities, and in the last one the events take a fifth of the time after a failure.
+// The first lead overlaps the primary pieces. In the last roster the events take a fifth of the time after a failure.
 func TestLeadAndSparePiecesOfSixHundredFullNodes(t *testing.T) {
 	for name, test := range map[string]struct {
 		parameterCount, missingCount int
@@ -19,7 +19,7 @@ func TestLeadAndSparePiecesOfSixHundredFullNodes(t *testing.T) {
 		period, minLead, maxLead     time.Duration
 		needsSparePieces             bool
 	}{
-		"uneven": {40e6, 0, []float64{400, 720, 820, 890, 960, 1040, 1120, 1220, 1360, 1640}, 2 * time.Minute, 2 * time.Second, 3 * time.Second, false},
+		"uneven": {40e6, 0, []float64{400, 720, 820, 890, 960, 1040, 1120, 1220, 1360, 1640}, 2 * time.Minute, 3 * time.Second, 4 * time.Second, false},
 		"absent": {40e6, 120, []float64{1000}, 2 * time.Minute, 2 * time.Second, 3 * time.Second, false},
 		"small":  {625e3, 0, []float64{16}, time.Minute, 15 * time.Second, 20 * time.Second, true},
 	} {

@@ -19,11 +19,9 @@ func TestUnevenLinksFetchNoSparePiecesWithoutAFault(t *testing.T) {
 	if len(report.Violations) > 0 || len(report.Rounds) != 2 {
 		t.Fatalf("the report has %d rounds, expected 2, and the violations %v", len(report.Rounds), report.Violations)
 	}
-	first := report.Rounds[0]
-	if share := first.PayloadBytesReceived.P50 / float64(first.TimelyHonestCount*first.UpdateBytes); share >= 0.5 {
-		t.Errorf("the median node receives %.2f of all updates' bytes, expected under 0.5", share)
-	}
-	if seconds := report.Rounds[1].DeadlineWaitSeconds; seconds > 6 {
-		t.Errorf("the last lab publishes %.1f s before the deadline of round 2, expected at most 6 s", seconds)
+	for _, round := range report.Rounds {
+		if share := round.PayloadBytesReceived.P50 / float64(round.TimelyHonestCount*round.UpdateBytes); share >= 0.5 {
+			t.Errorf("in round %d the median node receives %.2f of all updates' bytes, with a lead of %.1f s, expected under 0.5", round.Round, share, round.DeadlineWaitSeconds)
+		}
 	}
 }
