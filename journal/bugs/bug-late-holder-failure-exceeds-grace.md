@@ -27,15 +27,15 @@ A stripe without enough whole holders was completed after the cut, against the l
 for the light nodes and the full nodes' own copies, and the light nodes accept no connections from each other.
 
 **Fix.** The time that substitutes may take after the deadline leaves room for both, and the rest is [fetched in advance](../exempt-substitutes.md). No request for a result is repeated within the
-queueing time that the declared capacities give. Substitution by whole stripes removed the late attestations. The documented floor now counts the full nodes' copies, and only the uplinks that are up.
+queueing time that the declared capacities give. Substitution by whole stripes removed the late attestations.
 
 | Seeds 48000001 to 48000120; each row adds to the one above | With lost updates | With a late model |
 |---|---|---|
 | Before | 1 or 2 | 11 |
 | Spare pieces, and no repeated requests | 0 | 8 |
-| Substitution by whole stripes | 0 | 6, all below the floor |
+| Substitution by whole stripes | 0 | 6, on which no schedule is timely |
 
-Seeds 48000201 to 48000700 lose no update. 57 are below the floor, and 5 others are [up to 6 s late](bug-model-is-late-near-the-uplink-floor.md).
+Seeds 48000201 to 48000700 lose no update. On 62 [the model is still late](bug-model-is-late-near-the-uplink-floor.md).
 
 **Cost.** More networks fetch spare pieces: 3% more bytes over 60 seeds with a failure at the deadline. On such links a request to a frozen source is repeated after up to 60 s instead of 10 s,
 and always within half of the time that the light nodes need.

@@ -12,5 +12,6 @@ They were advised to publish 60 s before the next deadline, which was 27 s away,
 **Fix.** The least time includes it, from the declared capacities, up to another half period.
 
 **Cost.** Only a round whose model reaches the light nodes over half a period after its closing moves the next deadline: by up to 2 s with 555 light nodes on 45 full ones with 1 Gbit/s.
+The promise that a deadline stays within 2 s now needs the model at the light nodes within half a period, and not only its certificate. The checker computes that allowance from the roster and the aggregate's size.
 
 **Test.** `TestAdviceAdaptsAfterAnOverloadedRound` and `TestLightNodesHaveHalfAPeriodAfterTheirDownload`.

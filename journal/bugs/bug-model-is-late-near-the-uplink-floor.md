@@ -1,12 +1,19 @@
-# Just above the floor for uplinks, the model can be a few seconds late
+# Just above the floor for uplinks, the model can be up to 16 s late
 
 Status: open
 
 **Found by** 500 new seeds of `TestDeliverySeeds`, after [the fix of larger delays](bug-late-holder-failure-exceeds-grace.md). All figures are simulated.
 
-**Symptom.** On 5 seeds the last light node has the model 63 to 66 s after the deadline. The uplinks of the full nodes that are up need 51 to 55 s to send all nodes the aggregate.
+**Symptom.** The model is late on 62 seeds. None loses an update.
 
-**Cause.** The distribution takes 1.1 to 1.25 times that floor. A full node's uplink serves some 20 requests at once, so they end together, every 13 s, and the last such batch
+| Seeds | The uplinks need, for the light nodes | With the full nodes' own copies | Last model |
+|---|---|---|---|
+| 28, below the documented floor | 71 to 89 s | 90 to 96 s | 90 to 119 s |
+| 29 | 47 to 59 s | 60 to 64 s | 62 to 75 s |
+| 5 | 31 to 47 s | 37 to 54 s, and more while nodes are down | 63 to 66 s |
+
+**Cause.** The documented floor omits the full nodes' own copies, and failed uplinks. So no schedule exists for the second row, unless light nodes, which accept no connections there, serve each other.
+In the third row the distribution takes 1.1 to 1.25 times the least time. A full node's uplink serves some 20 requests at once, so they end together, every 13 s, and the last such batch
 does not fill all uplinks. Framing adds a few percent.
 
 | Attempt, on seeds 48000033 and 48000069 | Last model |

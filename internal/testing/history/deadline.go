@@ -7,7 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 )
 
 // GetPeriod returns the period of a round, as far as the previous round's document shows.
@@ -35,7 +35,8 @@ func (h *History) findQuorumTime(round *roundHistory, getStep func(*nodeRound) T
 }
 
 // measureDeadlineShift returns the seconds by which the round closed after it was due: one period after the previous
-// closing, and at least MinTrainingTime after its opening. It returns 0 if the history lacks one of these times.
+// closing, and at least half a period after its opening. That half period may start after the light nodes' downloads.
+// It returns 0 if the history lacks one of these times.
 func (h *History) measureDeadlineShift(round *roundHistory) float64 {
 	getDeadline := func(steps *nodeRound) Time { return cmp.Or(steps.deadline, steps.cut) }
 	opening, closing := h.findQuorumTime(round, func(steps *nodeRound) Time { return steps.open }), h.findQuorumTime(round, getDeadline)
@@ -46,7 +47,20 @@ func (h *History) measureDeadlineShift(round *roundHistory) float64 {
 	if opening == 0 || closing == 0 || previous == 0 {
 		return 0
 	}
-	schedule := timing.New(h.GetConfig(round.number))
-	schedule.Period = period
-	return closing.secondsSince(max(previous.add(period), opening.add(schedule.MinTrainingTime())))
+	earliest := max(previous.add(period), opening.add(period/2))
+	latest := max(earliest, opening.add(period/2+min(h.getLightDownloadTime(round.number), period/2)))
+	return closing.secondsSince(min(max(closing, earliest), latest))
+}
+
+// getLightDownloadTime returns the time in which the full nodes' declared capacities send every light node a round's aggregate.
+func (h *History) getLightDownloadTime(round uint64) time.Duration {
+	config, lightCount, totalMbit := h.GetConfig(round), 0, 0.0
+	for id := range genesis.Participant(len(config.Members)) {
+		if config.IsFull(id) {
+			totalMbit += config.CapacityMbit(id)
+		} else if config.IsActive(id) {
+			lightCount++
+		}
+	}
+	return getTransferTime(8*float64(lightCount)*float64(modelstore.GetAggregateSize(config, round)), totalMbit)
 }

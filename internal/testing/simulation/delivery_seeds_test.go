@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"regexp"
 	"testing"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
-	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
@@ -31,9 +28,6 @@ func drawDeliveryScenario(seed uint64) *drawnScenario {
 	fmt.Fprintf(&d.network, "genesis = {round_period = '%v', link_mbit = %.4g, holder_security_bits = %d, holder_warmup_rounds = 0}\n",
 		d.period, linkMbit, random.IntN(2))
 	fmt.Fprintf(&d.network, "model = {parameters = %d, trainer = 'synthetic'}\n", 40_000_000/scale)
-	// An aggregate has 4.2 bits per parameter. A full node computes about a third of it.
-	receiverCount := float64(d.labCount) - float64(d.fullNodeCount)/3
-	d.minModelTime = convertSeconds(receiverCount * 40 * 4.2 / scale / (float64(d.fullNodeCount) * linkMbit))
 	d.addLink("full", linkMbit, linkMbit, "")
 	d.addLink("light", 20.0/scale, 100/scale, "inbound = false\n")
 	d.addLink(choose(random, "light", "30% of light"), (5+7*random.Float64())/scale, 100/scale, "")
@@ -46,18 +40,6 @@ func drawDeliveryScenario(seed uint64) *drawnScenario {
 	kind := choose(random, scenario.FaultPause, scenario.FaultPartition, scenario.FaultKill, scenario.FaultPowerLoss)
 	d.addFault(kind, d.spareNodes, 1+random.IntN(2), trigger, offset, time.Second+drawDuration(random, choose(random, 9*time.Second, time.Minute)), "")
 	return d
-}
-
-var lateModelPattern = regexp.MustCompile(`held no model .* the longest delay is ([\d.]+s)`)
-
-// isLimitedByUplinks reports whether violation is a late model that no schedule could avoid, and follows minModelTime by at most a third.
-func (d *drawnScenario) isLimitedByUplinks(violation history.Violation) bool {
-	match := lateModelPattern.FindStringSubmatch(violation.Detail)
-	if match == nil || d.minModelTime <= timing.FinalityBound {
-		return false
-	}
-	delay, err := time.ParseDuration(match[1])
-	return err == nil && delay <= d.minModelTime*4/3
 }
 
 // Long periods, slow labs that publish early, and short outages of f full nodes, also beside drawn holders.
@@ -103,14 +85,14 @@ func TestPowerLossAtTheDeadlineCostsNoUpdateOnSlowLinks(t *testing.T) {
 // The full nodes' uplinks carry one aggregate per light node in 38 s.
 func TestModelIsTimelyAboveTheUplinkFloor(t *testing.T) { requireDeliverySeeds(t, 48000069) }
 
-// The uplinks need 51 to 55 s. See journal/bugs/bug-model-is-late-near-the-uplink-floor.md.
+// The uplinks carry one aggregate per light node in 31 to 57 s. See journal/bugs/bug-model-is-late-near-the-uplink-floor.md.
 func TestModelIsTimelyJustAboveTheUplinkFloor(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
 	t.Parallel()
 	knownbug.ExpectFailure(t, `held no model 1m0s after the deadline`, func(t *testing.T) {
-		for _, seed := range []uint64{48000310, 48000278, 48000528, 48000557, 48000589} {
+		for _, seed := range []uint64{48000063, 48000310, 48000278} {
 			if _, err := drawDeliveryScenario(seed).check(t.Context(), nil); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}

@@ -41,8 +41,6 @@ type drawnScenario struct {
 	needsSeveralStripes bool
 	// attackKinds are those of all adversaries.
 	attackKinds []string
-	// minModelTime is the time in which the full nodes' uplinks can send all nodes the aggregate, if it is known.
-	minModelTime time.Duration
 	// maxAddedTime, if not 0, bounds what the adversaries add to each round.
 	maxAddedTime time.Duration
 }

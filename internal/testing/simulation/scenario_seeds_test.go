@@ -125,7 +125,7 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 func (d *drawnScenario) checkReport(report *history.Report, figures *seedFigures) (problems []error) {
 	for _, violation := range report.Violations {
 		// checkFairness reports the lost updates.
-		if !strings.Contains(violation.Detail, "timely honest updates were accepted") && !d.isLimitedByUplinks(violation) {
+		if !strings.Contains(violation.Detail, "timely honest updates were accepted") {
 			problems = append(problems, errors.New(violation.String()))
 		}
 	}
