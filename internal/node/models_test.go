@@ -9,13 +9,16 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -82,6 +85,47 @@ func TestPayloadsDamagedAfterTheirEndorsementAreFetchedAgain(t *testing.T) {
 		nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
 			startWithPayloadDamage(t, w, w.Labs[:victimCount])
 			w.RunRound(1)
+			models = append(models, nodetest.Must(w.Labs[0].ReadModel(1)))
+		})
+	}
+	if len(models) == 2 && !bytes.Equal(models[0], models[1]) {
+		t.Error("the damage has changed the certified model")
+	}
+}
+
+// The last lab does not publish, so each holder has all its pieces at the closing, and attests them together.
+func TestPayloadsDamagedAfterTheirAttestationLeaveTheModelUnchanged(t *testing.T) {
+	t.Parallel()
+	var models [][]byte
+	options := nodetest.Options{
+		Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: 5 * time.Minute, Link: link.Profile{RoundTrip: 40 * time.Millisecond},
+		EditGenesis: func(file *genesis.File) { file.Settings.Stripes = 4 },
+	}
+	for _, victimCount := range []int{0, 4} {
+		nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
+			var damagedCount atomic.Int32
+			for _, lab := range w.Labs {
+				damagePayloads := sync.OnceFunc(func() {
+					flipBits(t, lab.Disk, node.PayloadDirectory+"/1", 199)
+					damagedCount.Add(1)
+				})
+				lab.Start(func(options *node.Options) {
+					observe := options.Observer
+					options.Observer = func(event node.Event) {
+						if observe(event); event.Kind == replica.EventAttestation && int(lab.Index) < victimCount {
+							damagePayloads()
+						}
+					}
+				})
+			}
+			w.WaitUntilAllSign()
+			for _, lab := range w.Labs[:4] {
+				lab.MustPublish(1)
+			}
+			w.WaitForRound(1)
+			if count := int(damagedCount.Load()); count != victimCount {
+				t.Errorf("%d nodes have damaged payloads, expected %d", count, victimCount)
+			}
 			models = append(models, nodetest.Must(w.Labs[0].ReadModel(1)))
 		})
 	}
