@@ -85,6 +85,13 @@ Attesting each stripe of a slow batch by itself gained 0.1 to 0.2 s of 3.5 s, fo
 | Before | 12.1, 12.1, 12.1 | 0.98, 1.17, 1.11 | 4.24, 4.50, 4.18 |
 | After | 8.9, 7.5, 7.9 | 0.76, 0.77, 0.77 | 1.68, 0.94, 0.94 |
 
+On 600 real nodes with sizes divided by 16, three runs of each release took turns on the same hosts. Cells are seconds after the median cut. This code did not yet bound the requests by the link.
+
+| | Median decision | Median model | 99th percentile of the model |
+|---|---|---|---|
+| 0.5.0 | 2.26, 2.15, 2.23 | 4.34, 4.54, 3.43 | 4.51, 4.88, 3.66 |
+| After | 1.45, 1.36, 1.31 | 1.65, 1.54, 1.51 | 3.25, 2.04, 1.73 |
+
 On 600 real nodes with kernel TCP, before the last changes of the download, the median model followed the decision by 0.1 to 0.3 s in seven rounds.
 
 ## What stands in the way
