@@ -53,6 +53,9 @@ No function of the project has 2%. A node of the small network exchanges about 2
 | The link times of the last config skip the weak map | They were 0.7% |
 | No WAL fsync for the decision, and none of a directory on the event loop | [Three sequential fsyncs fewer](bugs/bug-slow-fsync-delays-decision.md), with the first change above |
 
+The simulator follows the chunk store. An audit job's verdict comes after the longer of its computation and its fsync, because `auditBatch` runs both at once, where the simulator had added them.
+Pieces that the background fsync has covered wait for none. With the default fsync of 2 ms, that shortens an audit batch by at most 2 ms. With 5 s and 7 full nodes, this and the removed fsync of the decision took a simulated round from 56 to 54 s.
+
 Auditing each piece at once had made every step of dispersal start an fsync, which cost 3.5%. A node with a backlog now submits its pieces less often.
 
 ## What failed

@@ -197,6 +197,7 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte,
 		l.publishedPieces = pieces
 		n.recentUpdates.addUpdate(n.options.Genesis.FragmentIndex(number), number, pieces)
 		l.advance()
+		l.replica.DepositKey(n.now(), number)
 		return &header, nil
 	})
 }

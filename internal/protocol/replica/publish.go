@@ -67,7 +67,7 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 	return nil
 }
 
-// Publish signs the header of the own payload that key opens, which must be durable, and starts to deliver both.
+// Publish signs the header of the own payload that key opens, which must be durable, and starts to deliver both. DepositKey must follow.
 func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, claims certificate.Claims) (certificate.Header, error) {
 	if err := r.CheckPublication(now, number); err != nil {
 		return certificate.Header{}, err
@@ -85,6 +85,14 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	r.releaseHeader(header)
 	r.ReleasePayload(now, number, key)
 	return header, nil
+}
+
+// DepositKey starts to deliver the key shares of the own update of round number. Computing them takes tens of milliseconds with
+// 600 full nodes, so a driver first sends the output of Publish, which has the header.
+func (r *Replica) DepositKey(now time.Duration, number uint64) {
+	if r.HasOpenPayloads(number) && r.round.ownReveal != nil && r.round.Config.AcceptsUpdates() {
+		r.keyShares.Deposit(now, *r.round.ownReveal)
+	}
 }
 
 // storeOwnHeader reports whether header is durable. On a full node it shares the fsync of the event that carries it.

@@ -113,6 +113,7 @@ func (r *Replica) raisePermission(permission signer.Permission) {
 	}
 	if header != nil && previous == signer.PermitNothing {
 		r.releaseHeader(*header)
+		r.DepositKey(r.now, round.Round)
 	}
 }
 
@@ -121,9 +122,6 @@ func (r *Replica) releaseHeader(header certificate.Header) {
 	round := r.round
 	if round.consensus != nil {
 		r.logIgnoredInput("own header", round.consensus.AddHeader(r.now, header))
-	}
-	if round.ownReveal != nil && round.Config.AcceptsUpdates() {
-		r.keyShares.Deposit(r.now, *round.ownReveal)
 	}
 	if round.consensus == nil || round.permission < signer.PermitEvents {
 		r.catchUp.DeliverHeader(r.now, header, r.getTimeToDeadline())

@@ -48,6 +48,7 @@ func (n *node) publish(round uint64, quality quality, handleResult func(error)) 
 		} else if _, err := n.replica.Publish(n.Now(), round, own.Key, certificate.Claims{}); errors.Is(err, replica.ErrNotSigning) {
 			retry()
 		} else {
+			n.replica.DepositKey(n.Now(), round)
 			handleResult(err)
 		}
 	})
