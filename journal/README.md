@@ -14,7 +14,7 @@ Each file in [bugs](bugs/) records one bug, with its cause, its fix or the faile
 | [stripes](stripes.md) | Stripes |
 | [scale-out](scale-out.md) | Scaling out to 600 full nodes |
 | [waiting-for-updates](waiting-for-updates.md) | Waiting for an update while it is arriving |
-| [long-holds](long-holds.md) | Labs that drip in turn, and why the first hold stays |
+| [long-holds](long-holds.md) | Labs that drip in turn, and why their holds stay |
 | [next-limits](next-limits.md) | The limits beyond 600 labs |
 | [period-exponent](period-exponent.md) | Overload lengthens the period |
 | [reputation](reputation.md) | Reputation, and what it replaces of the audit |

@@ -35,8 +35,9 @@ By that rate four full nodes exceed 60 s at about 2,600 labs, of which `genesis 
 |---|---|---|---|---|
 | `scale/1000-no-faults` | Before the speed work of 0.6.0 | All 1,000 | 6.7 s | 0.55 GB |
 | Advised publishes, links that differ by 30%, 30 nodes killed, 9 labs that cheat | The same | All 961 | 68.4 s | 6.3 GB |
+| The same | With most of that work | All 961 | 16.3 s | 0.99 GB |
 
-The second row is the [early advice on uneven links](bugs/bug-uneven-links-fetch-spare-pieces.md), which also showed at 600. Its decision came 6.9 s after the deadline.
+The second row is the [early advice on uneven links](bugs/bug-uneven-links-fetch-spare-pieces.md), which also showed at 600. In the third the labs still publish 9.9 s before the deadline, and have the model 6.4 s after it.
 
 **Not shown: f faulty nodes of 1,000.** The simulator's work is cubic in the full nodes. A run with 300 equivocators and a partition of 30% exceeded 32 GB after 90 CPU-minutes.
 One with f censors was ended after 160 CPU-minutes, without a decision. The same scenario takes 80 CPU-seconds at 120 full nodes, so that says nothing about the protocol.

@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** A round [waits while bytes arrive](../waiting-for-updates.md), so that an honest slow upload is not lost.
 
-**Fixed in part.** For 16 rounds after a long hold, [every lab's hold is limited](../long-holds.md). Labs that take turns delay a round by 12 to 15 s instead of 45 s.
+**Tried.** [A limit on every lab's hold](../long-holds.md) for 16 rounds after a long one shortened the later rounds from 45 s to 13.5 s. It was removed, because one dripping lab could then cost an honest lab its update.
+An honest lab whose link has become slow sends the same bytes at the same times, so no rule can end one hold and not the other.
 
-**What remains.** The first hold. An honest lab whose link has become slow sends the same bytes at the same times, so ending that hold loses its update.
-
-**Tests.** `TestLabsThatDripInTurnHoldOnlyOneRoundForTheGracePeriod`. `TestDrippingLabDelaysItsFirstRoundLittle` is expected to fail, and `TestHonestLabWithTheRateOfADripLosesNoUpdate` is its honest twin.
+**Tests.** `TestDrippingLabDelaysItsFirstRoundLittle` and `TestLabsThatDripInTurnHoldOnlyOneRoundForTheGracePeriod` are expected to fail.
+`TestHonestLabWithTheRateOfADripLosesNoUpdate` and `TestEarlierDripCostsAnAdvisedLabWithASlowLinkNoUpdate` are their honest twins.

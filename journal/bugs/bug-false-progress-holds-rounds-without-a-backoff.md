@@ -17,4 +17,4 @@ Ignoring them once every stripe is stored or endorsed would leave a second way, 
 **Fix.** The wait for verdicts counts towards a backoff if the update is not accepted and is contested: so many audits have refused it that the others, without f of them, are no majority.
 Every update that splits the audit is contested, and overload alone contests none. In a backoff, a node that lacks nothing ignores the progress of others.
 
-**Test.** `TestFalseProgressHoldsOnlyOneRoundForTheGracePeriod`.
+**Test.** `TestFalseProgressHoldsOnlyTheTwoRoundsThatStartABackoff`.

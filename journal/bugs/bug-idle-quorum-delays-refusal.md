@@ -18,4 +18,4 @@ It was run only in simulation.
 
 **Since then** [one rule](../waiting-for-updates.md) has replaced this fix.
 
-**Tests.** `TestDripHoldsOnlyItsFirstRoundForTheGracePeriod`.
+**Tests.** `TestDripHoldsOnlyTheTwoRoundsThatStartItsBackoff`.

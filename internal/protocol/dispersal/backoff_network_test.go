@@ -59,7 +59,7 @@ adversary = [{kind = "fetch_only", nodes = "1-5", rounds = "2-", factor = 2}]
 }
 
 // See journal/bugs/bug-false-progress-holds-rounds-without-a-backoff.md.
-func TestFalseProgressHoldsOnlyOneRoundForTheGracePeriod(t *testing.T) {
+func TestFalseProgressHoldsOnlyTheTwoRoundsThatStartABackoff(t *testing.T) {
 	const text = `
 seed = 7
 labs = 11
@@ -73,10 +73,8 @@ adversary = [{kind = "censor", nodes = "1,3", factor = 1, victims = "10"}, {kind
 	// The audit splits so that the update stays unresolved only in some rounds.
 	var heldRounds []uint64
 	for _, round := range simulateScenario(t, 20, text).Rounds {
-		if seconds := round.DeadlineToDecisionSeconds.Max; seconds > 15 {
-			if heldRounds = append(heldRounds, round.Round); len(heldRounds) > 1 && seconds > 25 {
-				t.Errorf("round %d is decided %.1f s after its deadline, expected at most 25 s after the hold of round %d", round.Round, seconds, heldRounds[0])
-			}
+		if round.DeadlineToDecisionSeconds.Max > 15 {
+			heldRounds = append(heldRounds, round.Round)
 		}
 	}
 	if len(heldRounds) < 2 || len(heldRounds) > 3 || len(heldRounds) == 3 && heldRounds[2] <= heldRounds[1]+4 {

@@ -29,7 +29,7 @@ const lateUpload = "[[publish]]\nbefore_deadline = '500ms'\n"
 
 // A segment that arrives at the deadline holds the round for the straggler timeout of 3 s.
 // Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
-func TestDripHoldsOnlyItsFirstRoundForTheGracePeriod(t *testing.T) {
+func TestDripHoldsOnlyTheTwoRoundsThatStartItsBackoff(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow test")
 	}
@@ -37,17 +37,17 @@ func TestDripHoldsOnlyItsFirstRoundForTheGracePeriod(t *testing.T) {
 	slowLinks, trueSize := fmt.Sprintf(earlyRoundScenario, 10_000_000, 100), fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)
 	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
 	for _, test := range []struct {
-		name, text                                string
-		firstSeconds, secondSeconds, laterSeconds float64
+		name, text                 string
+		firstSeconds, laterSeconds float64
 	}{
-		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 45, 3.2 + 13, 3.2 + 2},
-		{"drip at the deadline at true size", trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 13, 1.8 + 2},
-		{"drip at the deadline with seed 2", "seed = 2" + trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 13, 1.8 + 2},
-		{"drip on slow links", slowLinks + slowUpload, 3.2 + 45, 3.2 + 45, 3.2 + 45},
-		{"drip at true size", trueSize + slowUpload, 1.8 + 46, 1.8 + 46, 1.8 + 46},
-		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 123, 3.2 + 123, 3.2 + 120},
-		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120, 1.8 + 120, 1.8 + 120},
-		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25, 25, 25},
+		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 45, 3.2 + 2},
+		{"drip at the deadline at true size", trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 2},
+		{"drip at the deadline with seed 2", "seed = 2" + trueSize + slowUpload + lateUpload, 1.8 + 45, 1.8 + 2},
+		{"drip on slow links", slowLinks + slowUpload, 3.2 + 45, 3.2 + 45},
+		{"drip at true size", trueSize + slowUpload, 1.8 + 46, 1.8 + 46},
+		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 123, 3.2 + 120},
+		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120, 1.8 + 120},
+		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25, 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			report := simulateScenario(t, 4, test.text)
@@ -55,7 +55,7 @@ func TestDripHoldsOnlyItsFirstRoundForTheGracePeriod(t *testing.T) {
 				t.Error(report.Violations)
 			}
 			for index, round := range report.Rounds {
-				seconds, maxSeconds := round.PublishToDecisionSeconds.Max, []float64{test.firstSeconds, test.secondSeconds, test.laterSeconds}[min(index, 2)]
+				seconds, maxSeconds := round.PublishToDecisionSeconds.Max, []float64{test.firstSeconds, test.laterSeconds}[index/2]
 				if t.Logf("round %d: %.1f s", round.Round, seconds); seconds > maxSeconds || round.TimelyHonestAcceptedCount != 16 {
 					t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
 						round.Round, seconds, round.TimelyHonestAcceptedCount, maxSeconds)

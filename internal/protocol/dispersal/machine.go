@@ -108,7 +108,7 @@ type Machine struct {
 
 // New returns a Machine without neighbours. random decides the order in which it tries further ones.
 func New(random *rand.Rand) *Machine {
-	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}}
+	return &Machine{random: random, stragglers: straggler.History{}, avoidedUntil: map[genesis.Participant]uint64{}}
 }
 
 // SetConfig chooses the neighbours, from which the node downloads models, until it opens a round.

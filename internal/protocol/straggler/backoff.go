@@ -11,15 +11,8 @@ import (
 // maxBackoffCycles is the longest backoff, which follows those of 4 and 32 cycles.
 const maxBackoffCycles = 256
 
-// limitedRoundCount rounds after a long hold have Rule.LimitsHolds. A backoff alone lets labs hold every round by taking turns.
-const limitedRoundCount = 16
-
-// History holds what earlier rounds imply for the wait. It is local policy, and ends with the process. The zero value is empty.
-type History struct {
-	labs map[genesis.Participant]record
-	// lastLimitedRound is the last round with Rule.LimitsHolds.
-	lastLimitedRound uint64
-}
+// History holds the labs that a node does not await because of their earlier rounds. It is local policy, and ends with the process.
+type History map[genesis.Participant]record
 
 type record struct {
 	// hasMissed says that a quorum has refused a stalled update of the lab, and none has been accepted since. That alone starts no backoff, because
@@ -32,14 +25,11 @@ type record struct {
 }
 
 // ListLabsInBackoff returns the labs that round does not await, in ascending order.
-func (h *History) ListLabsInBackoff(round uint64) []genesis.Participant {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.labs)), func(lab genesis.Participant) bool {
-		return round > max(h.labs[lab].stalls.LastRound, h.labs[lab].holds.LastRound)
+func (h History) ListLabsInBackoff(round uint64) []genesis.Participant {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h)), func(lab genesis.Participant) bool {
+		return round > max(h[lab].stalls.LastRound, h[lab].holds.LastRound)
 	})
 }
-
-// LimitsHolds returns Rule.LimitsHolds for round.
-func (h *History) LimitsHolds(round uint64) bool { return round <= h.lastLimitedRound }
 
 // Outcome is what a finished round says about its updates.
 type Outcome struct {
@@ -62,13 +52,13 @@ func (r *Round) hasHeld(participant genesis.Participant, outcome Outcome) bool {
 
 // AddRound takes a finished round. If updates with over two fifths of the timely weight have held it or are left unresolved, or if the
 // network is overloaded, the cause is more likely the network, and it counts against no lab.
-func (h *History) AddRound(round *Round, outcome Outcome) {
+func (h History) AddRound(round *Round, outcome Outcome) {
 	var offenders []genesis.Participant
 	delayedWeight := 0
 	for index, w := range round.waits {
 		participant := genesis.Participant(index)
-		if earlier, isKnown := h.labs[participant]; isKnown && outcome.IsAccepted(participant) {
-			h.labs[participant] = record{holds: earlier.holds}
+		if earlier, isKnown := h[participant]; isKnown && outcome.IsAccepted(participant) {
+			h[participant] = record{holds: earlier.holds}
 		}
 		// A node that follows the cuts of others has not abandoned the update itself.
 		isMiss := w.state != Arriving && !outcome.IsAccepted(participant) && outcome.CountRefusals(participant) >= round.Quorum
@@ -84,15 +74,9 @@ func (h *History) AddRound(round *Round, outcome Outcome) {
 	if outcome.IsOverloaded || 5*delayedWeight > 2*outcome.TimelyWeight {
 		return
 	}
-	if slices.ContainsFunc(round.waits, func(w wait) bool { return w.isLongHold }) {
-		h.lastLimitedRound = outcome.Number + limitedRoundCount
-	}
-	if h.labs == nil {
-		h.labs = map[genesis.Participant]record{}
-	}
 	maxRounds := maxBackoffCycles * uint64(round.FragmentCount)
 	for _, participant := range offenders {
-		next, hasHeld := h.labs[participant], round.hasHeld(participant, outcome)
+		next, hasHeld := h[participant], round.hasHeld(participant, outcome)
 		switch {
 		case hasHeld && (next.holds.LastRound == 0 || outcome.Number > next.holds.LastRound+maxRounds):
 			next.holds = certificate.Ban{PunishedRound: outcome.Number, LastRound: outcome.Number}
@@ -103,6 +87,6 @@ func (h *History) AddRound(round *Round, outcome Outcome) {
 		default:
 			next.hasMissed = true
 		}
-		h.labs[participant] = next
+		h[participant] = next
 	}
 }

@@ -13,7 +13,7 @@ func (r *Round) ExtendWait(participant genesis.Participant, remaining time.Durat
 }
 
 // AddRestart says that a new process of participant has called the node, and is connected after setupTime, which is positive.
-// The timeout of its incomplete update starts again then. That happens once per round, and does not raise MaxHoldTime.
+// The timeout of its incomplete update starts again then. That happens once per round.
 func (r *Round) AddRestart(participant genesis.Participant, setupTime time.Duration) (isExtended bool) {
 	w := &r.waits[participant]
 	if w.restartTime > 0 || !w.supply.isIncomplete() {

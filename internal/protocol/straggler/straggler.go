@@ -65,8 +65,6 @@ type Rule struct {
 	MaxHoldTime time.Duration
 	// BackoffTimeout replaces Timeout for SupplyLacking in a backoff, after the deadline. It also bounds the time of such a hold.
 	BackoffTimeout time.Duration
-	// LimitsHolds says that an update is in a backoff for the rest of the round once it has held that for long.
-	LimitsHolds bool
 	// Weights has the weight of each participant. Thresholds count weight, because the bound on faulty labs does.
 	Weights []int
 	Quorum  int
@@ -95,9 +93,6 @@ type wait struct {
 	// heldFor is the time of SupplyLacking after the deadline and outside a stall, while the node had most of the weight. undecidedFor is that
 	// of SupplyComplete and SupplyDisputed since another update was last resolved.
 	heldFor, undecidedFor time.Duration
-	// isLongHold says that heldFor has exceeded MaxHoldTime, or its sum with undecidedFor LongTimeout too. On a drawn ring most nodes
-	// lack no piece of a dripping update.
-	isLongHold bool
 }
 
 // Round holds the waits of one round. The caller may change Rule between calls.
@@ -126,17 +121,12 @@ func (r *Round) StopAwaiting(participant genesis.Participant) {
 	r.waits[participant].isInBackoff = true
 }
 
-// hasShortTimeouts reports whether an update is in a backoff, for its lab's earlier rounds or by Rule.LimitsHolds.
-func (r *Round) hasShortTimeouts(w *wait) bool {
-	return w.isInBackoff || r.LimitsHolds && w.isLongHold
-}
-
 // hasTimedOut reports whether the time for which the round waits for an update has elapsed.
 func (r *Round) hasTimedOut(w *wait, isPastDeadline bool) bool {
 	switch {
-	case r.hasShortTimeouts(w) && isPastDeadline && w.supply == SupplyLacking:
+	case w.isInBackoff && isPastDeadline && w.supply == SupplyLacking:
 		return max(w.idleFor, w.heldFor-w.restartTime) >= r.BackoffTimeout
-	case !r.hasShortTimeouts(w) && !w.isRefused && (!isPastDeadline || w.supply == SupplyComplete):
+	case !w.isInBackoff && !w.isRefused && (!isPastDeadline || w.supply == SupplyComplete):
 		return w.idleFor >= max(r.Timeout, r.LongTimeout)
 	}
 	return w.idleFor >= r.Timeout
@@ -164,7 +154,7 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 			w.hasProgressed, w.undecidedFor = w.hasProgressed || supply == SupplyComplete, 0
 		}
 		// In a backoff only the node's own download counts as progress, because faulty nodes can feign that of others.
-		hasProgressed := w.hasProgressed && (!r.hasShortTimeouts(w) || supply.isIncomplete())
+		hasProgressed := w.hasProgressed && (!w.isInBackoff || supply.isIncomplete())
 		// A node that has waited for verdicts gets a whole timeout to relay or serve what others lack.
 		if hasProgressed || w.supply == SupplyComplete && supply != SupplyComplete {
 			// Progress does not shorten the setup time of AddRestart.
@@ -194,7 +184,6 @@ func (r *Round) Advance(interval time.Duration, isPastDeadline bool, supplies []
 			case SupplyComplete, SupplyDisputed:
 				w.undecidedFor += interval
 			}
-			w.isLongHold = w.isLongHold || w.heldFor > r.MaxHoldTime || w.heldFor+w.undecidedFor > max(r.MaxHoldTime, r.LongTimeout)
 		}
 		switch isStalled := r.minorityFor >= r.Timeout && r.hasTimedOut(w, isPastDeadline); {
 		case w.state == Abandoned || w.supply == SupplyNone || w.supply == SupplyUnseen && isStalled:

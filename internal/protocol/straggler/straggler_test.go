@@ -53,7 +53,7 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 	for _, test := range []struct {
 		name, timelines, expected string
 		deadlineSeconds           int
-		isInBackoff, limitsHolds  bool
+		isInBackoff               bool
 	}{
 		{name: "no progress", timelines: "lllll", expected: "AASXX"},
 		{name: "any progress restarts the timeout", timelines: "llpllplllp", expected: "AAAAAAAASR"},
@@ -81,14 +81,9 @@ func TestStatesFollowTheSupplyAndTheProgress(t *testing.T) {
 		{name: "only the first restart counts", timelines: "lrlrlll", expected: "AAAASXX"},
 		{name: "the outage of a restart is no hold in a backoff", timelines: "lrpppp", expected: "AAASXX", isInBackoff: true},
 		{name: "a drip holds a round without a limit", timelines: "pppppppppp", expected: "AAAAAAAAAA"},
-		{name: "a limited hold", timelines: "pppppppppp", expected: "AAAAAAAASX", limitsHolds: true},
-		{name: "a restart does not raise the limit", timelines: "plrppppppp", expected: "AAAAAAAASX", limitsHolds: true},
-		{name: "the limit counts from the deadline", timelines: "pppppppppp", expected: "AAAAAAAAAA", deadlineSeconds: 2, limitsHolds: true},
-		{name: "the limit does not count a busy link", timelines: "qqpppppppp", expected: "AAAAAAAAAA", limitsHolds: true},
-		{name: "the progress of others does not count beyond the limit", timelines: "CCCCCCCCCCCCC", expected: "AAAAAAAAAAASX", limitsHolds: true},
 	} {
 		round := NewRound(testRule)
-		if round.LimitsHolds = test.limitsHolds; test.isInBackoff {
+		if test.isInBackoff {
 			round.StopAwaiting(0)
 		}
 		if states := strings.Join(runTimelines(round, test.deadlineSeconds, strings.Fields(test.timelines)...), " "); states != test.expected {
@@ -123,7 +118,7 @@ func countQuorum(genesis.Participant) int { return testRule.Quorum }
 
 // newHistoryWithHold returns a History in which lab 0 has used its free hold in round 1.
 func newHistoryWithHold() History {
-	return History{labs: map[genesis.Participant]record{0: {holds: certificate.Ban{PunishedRound: 1, LastRound: 1}}}}
+	return History{0: {holds: certificate.Ban{PunishedRound: 1, LastRound: 1}}}
 }
 
 func isNever(genesis.Participant) bool { return false }
@@ -188,18 +183,6 @@ func TestBackoffFollowsTheEarlierRounds(t *testing.T) {
 	}
 }
 
-// The update is accepted, and its resolution must not erase the wait of a node that has lacked nothing.
-func TestLongHoldLimitsTheNextRounds(t *testing.T) {
-	for timeline, isLong := range map[string]bool{"ppppppppp.": true, "CCCCCCCCC.": true, "pppppppp..": false} {
-		history, round := History{}, NewRound(testRule)
-		runTimelines(round, 0, timeline)
-		history.AddRound(round, Outcome{2, timelyWeight, func(genesis.Participant) bool { return true }, countQuorum, isNever, false})
-		if last, next := history.LimitsHolds(2+limitedRoundCount), history.LimitsHolds(3+limitedRoundCount); last != isLong || next {
-			t.Errorf("%s: LimitsHolds is %t after %d rounds and then %t, expected %t and false", timeline, last, limitedRoundCount, next, isLong)
-		}
-	}
-}
-
 func TestStallThatNoQuorumHasRefusedIsNoMiss(t *testing.T) {
 	history := History{}
 	for number := range uint64(3) {
@@ -230,7 +213,6 @@ func TestMutantsAreCaught(t *testing.T) {
 		{Name: "any number of updates stalls", File: "straggler.go", Original: "2*idleWeight > totalWeight", Replacement: "false"},
 		{Name: "a busy link counts as idle", File: "straggler.go", Original: "supply != SupplyQueued && "},
 		{Name: "every restart extends the wait", File: "extend.go", Original: "w.restartTime > 0 || "},
-		{Name: "a resolution erases a long hold", File: "straggler.go", Original: "w.isLongHold = w.isLongHold || ", Replacement: "w.isLongHold = "},
 		{Name: "one miss starts a backoff", File: "backoff.go", Original: "case next.hasMissed:", Replacement: "case true:"},
 	} {
 		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), ".")

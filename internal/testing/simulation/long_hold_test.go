@@ -1,8 +1,9 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // dripsInTurn has labs 9 to 6 drip in rounds 1 to 4. Lab 4 does not publish, so each round lasts until its deadline.
@@ -13,7 +14,7 @@ const dripsInTurn = `
 	genesis = {round_period = "2m"}
 	model = {parameters = 8_000_000, trainer = "synthetic"}
 	host = [{false_refusal_rate = 0.0}]
-	link = [{round_trip = "300ms"}, {nodes = "5", upload_mbit = %v}]
+	link = [{round_trip = "300ms"}]
 	publish = [{before_deadline = "1s"}, {nodes = "4", skip = true}, {nodes = "5", advised = true}]
 	expect = [{nodes = "0-3,5", outcome = "accept"}]
 	adversary = [
@@ -21,15 +22,30 @@ const dripsInTurn = `
 		{kind = "drip", nodes = "7", rounds = "3"}, {kind = "drip", nodes = "6", rounds = "4"},
 	]`
 
-// Lab 5 follows its advice. At 0.5 Mbit/s its upload takes 50 s. See journal/long-holds.md.
+// See journal/bugs/bug-dripping-lab-holds-a-round.md.
 func TestLabsThatDripInTurnHoldOnlyOneRoundForTheGracePeriod(t *testing.T) {
-	for _, uploadMbit := range []float64{1000, 0.5} {
-		for _, round := range requireNoViolation(t, fmt.Sprintf(dripsInTurn, uploadMbit)).Rounds[1:] {
+	knownbug.ExpectFailure(t, `is decided [\d.]+ s after its deadline`, func(t *testing.T) {
+		for _, round := range requireNoViolation(t, dripsInTurn).Rounds[1:] {
 			if seconds := round.DeadlineToDecisionSeconds.Max; seconds > 15 {
-				t.Errorf("with %v Mbit/s round %d is decided %.1f s after its deadline, expected at most 15 s", uploadMbit, round.Round, seconds)
+				t.Errorf("round %d is decided %.1f s after its deadline, expected at most 15 s", round.Round, seconds)
 			}
 		}
-	}
+	})
+}
+
+// The link of lab 5 is slower than its advice assumes, so its upload ends about 30 s after the deadline. See journal/long-holds.md.
+func TestEarlierDripCostsAnAdvisedLabWithASlowLinkNoUpdate(t *testing.T) {
+	requireNoViolation(t, `
+		labs = 7
+		full_nodes = 4
+		rounds = 2
+		genesis = {round_period = "2m"}
+		model = {parameters = 4_000_000, trainer = "synthetic"}
+		host = [{false_refusal_rate = 0.0}]
+		link = [{nodes = "5", upload_mbit = 0.25}]
+		publish = [{before_deadline = "1s"}, {nodes = "4", skip = true}, {nodes = "5", advised = true, before_deadline = "0s"}, {nodes = "5", rounds = "1", skip = true}]
+		adversary = [{kind = "drip", nodes = "6", rounds = "1"}]
+		expect = [{nodes = "5", rounds = "2", outcome = "accept"}]`)
 }
 
 // Lab 9 sends its update as slowly as the dripping lab of TestDrippingLabDelaysItsFirstRoundLittle. Later it follows its advice.

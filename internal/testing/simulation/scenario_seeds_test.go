@@ -30,8 +30,6 @@ const (
 	maxTimeAddedByOne            = 8 * time.Second
 	maxTimeAddedByLabs           = 12 * time.Second
 	maxTimeAddedByCombinedDelays = 15 * time.Second
-	// maxTimeAddedByLimitedHold comes on top in the second round of a drip: a quarter of the longest grace period.
-	maxTimeAddedByLimitedHold = timing.MaxGrace / 4
 )
 
 // evidentKinds are the adversaries that honest nodes need no timeout to recognize or to ignore.
@@ -109,10 +107,9 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		for index, round := range baseline.Rounds {
 			addedTimes = append(addedTimes, convertSeconds(report.Rounds[index].DeadlineToModelSeconds.Max-round.DeadlineToModelSeconds.Max))
 		}
-		// An update that keeps arriving may hold one round for the grace period, and the next for a part of it. Its backoff outlasts the run.
+		// An update that keeps arriving may hold two rounds for the grace period. Its backoff outlasts the run.
 		if slices.Sort(addedTimes); slices.Contains(d.attackKinds, scenario.AdversarySlowUpload) {
-			addedTimes = addedTimes[:len(addedTimes)-1]
-			addedTimes[len(addedTimes)-1] -= maxTimeAddedByLimitedHold
+			addedTimes = addedTimes[:len(addedTimes)-2]
 		}
 		figures.addedTime = max(slices.Max(addedTimes), 0)
 		if figures.addedTime > d.maxAddedTime {
