@@ -6,6 +6,7 @@ The handler runs twice if both a batch system and torchrun send the signal.
 
 import asyncio
 import contextlib
+import gc
 import io
 import signal
 import sys
@@ -74,6 +75,17 @@ def raise_worker_error(*_: object) -> None:
     raise RuntimeError("DataLoader worker (pid 1) is killed by signal: Terminated. ")
 
 
+@contextlib.contextmanager
+def disable_collections() -> Iterator[None]:
+    """A collection would add the finalizers of earlier Labs to the calls of one job, which no other job reaches."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
+
+
+@disable_collections()
 def run_job(
     cause: str, interrupted_call: tuple[str, str, int] | None, *, is_loading: bool
 ) -> tuple[list[float], list[tuple[str, str, int]]]:
@@ -150,11 +162,7 @@ def test_steps_are_published_after_exception_in_any_function(cause: str, is_load
     calls = calls[: next((index for index, call in enumerate(calls) if call[1] == "Lab.abort"), None)]
     # Without a signal, a loop that ends at a load publishes no more.
     assert step_counts == (expected[:1] if cause == "handler" else expected) and len(calls) > 50
-    # A finalizer may run in only one job, and a job that does not reach its call may get no signal.
-    jobs = {call: run_job(cause, call, is_loading=is_loading) for call in calls}
-    results = {call: step_counts for call, (step_counts, job_calls) in jobs.items() if call in job_calls}
-    assert {call: step_counts for call, step_counts in results.items() if step_counts != expected} == {}
-    assert len(results) > 0.9 * len(calls)
+    assert [call for call in calls if run_job(cause, call, is_loading=is_loading)[0] != expected] == []
 
 
 def open_stepped_lab(client: MemoryClient) -> tuple[nn.Parameter, torch.optim.Optimizer, jinhollow.Lab]:
