@@ -88,6 +88,30 @@ At "Replace late attesters early when few stripes lack them", on hosts that lost
 
 A fourth is the hosts' CPU. From 3.5 s on, when the early aggregation starts, 58% of the nodes lagged by 5 ms or more, against 25% before. Nodes with a lag over 15 ms sent at 0.40 of their link, and those under 5 ms at 0.66.
 
+## Slow servers
+
+A reserve stripe is in no plan, so a holder needs credit to fetch it from new sources. The first version gave every neighbour that credit from the closing on. With 45 full nodes that is six stripes for each faulty one.
+The 14 slow servers of `transfer/slow-serve` then kept up, most never lagged for long, and the correct nodes served them. Now only a drawn ring grants the credit, and only to a node that has endorsed half of its pieces.
+
+| Sync time of round 2, simulated | Before this work | Credit for all | Now |
+|---|---|---|---|
+| `transfer/slow-serve`, seed 1 | 54.1 | 61.5 | **52.7** |
+| A quarter of it, seeds 1 and 3 | 58.3, 59.6 | 54.0, 57.4 | **61.3, 65.9** |
+
+The quarter moves the other way, and took 61.8 and 64.7 s a few changes earlier. Relying on the slow servers and replacing them cost about the same. What costs more is a mixture, in which they lag, catch up and lag again.
+[Keeping them replaced](wasted-bytes.md#faulty-holders) had failed before, and was not tried again.
+
+## Two tests that changed
+
+**An update that no holder has is now refused behind a backlog, once every other update is resolved.** A slow node keeps fetching resolved updates for its attestations. With a third of such nodes the refusal of a withheld update
+lacked its quorum, which cost 2.5 s on rates of 0.22 to 1. `TestTimeBehindABacklogDoesNotCountAgainstAnUpdate` had exactly that case, so its update now has a report of progress, and `TestBacklogOfResolvedUpdatesDelaysNoRefusal` has the other.
+
+This can refuse an honest update that was accepted before. No segment of it may have reached the node or any neighbour for `straggler_timeout` after the closing, its lab must not be waiting for this node's requests, and its first copies must precede the backlog.
+On even links such an update was always refused, because the backlogs end before the last update is resolved. The backlog of slow nodes gave it further time by accident, and no promise counts on that.
+
+**A piece is audited without the node's other pieces,** unless the transfer goes update by update. `TestCompletePiecesOfAStarvingUpdateAreAudited` asserted the wait for the others, and `TestEachPieceIsAuditedWithoutTheOthers` replaces it.
+The expected failure beside it belonged to [a check that the exact audit no longer has](bugs/bug-lab-chooses-compared-pieces.md), and was removed. Auditing sooner refuses no update: a piece's verdict depends on no other piece, and the approval still needs all audit stripes.
+
 ## What failed
 
 | Attempt | Result |
@@ -100,3 +124,26 @@ A fourth is the hosts' CPU. From 3.5 s on, when the early aggregation starts, 58
 | A later start of the speed's measurement | The same 6 of 36 real nodes on even links noted a low speed. |
 | **Wrong guess:** the holders of a stripe with many substitutes are its bottleneck | Their uplinks were half idle, whatever the number of substitutes |
 | **Wrong guess:** the upload quota throttles correct nodes | No simulated peer was over its quota. The real trace did not record it |
+| Slow holders with a noted speed keep a tenth fewer stripes | `201-uneven-hosts`: 18.5 against 18.8 s, which is within the spread |
+
+## Results
+
+These runs accepted all timely honest updates, but for one real lab on the slowest host. Cells with several figures have new seeds. The results include the early attestations and the faster vote.
+
+| Case | Before | Now | Aim |
+|---|---|---|---|
+| `scale/201-stalling-hosts`, simulated: cut; sync time | 7.3 to 8.1; 11.3 to 12.1 | 6.6 to 7.0; 8.0, 8.2, **8.7** | 8.5 |
+| `scale/201-uneven-hosts`, simulated: cut; sync time; updates received | 15.5; 18.0; 66 | **16.4 to 16.6; 18.6 to 18.8**; 62 | |
+| `scale/600-freeze`, simulated, at the first commit of this work | 25.5 | 24.6 | |
+| 600 real nodes divided by 16, on the same hosts as 0.5.0: cut; median model; events | 10.6; 15.0; 12,500 | **10.2**; 11.9; 7,400 | A model at 8.4 |
+
+**On real hosts the cut gained 0.4 s, where 4 s were needed.** The model gained more, because whole stripes and early attestations leave less to do after the cut.
+
+## What stands in the way
+
+| Case | Measurement | Cause, and what could remove it |
+|---|---|---|
+| Real hosts | The median downlink is 0.81 to 0.97 full until 4 s after the closing, and 0.59 to 0.71 for the 4 s that follow. A node receives 76 MB, and its planned stripes are about 53 | That run had no trace. In the previous one the last 4 s were reserve stripes of 2 s each, from few sources whose CPUs were aggregating. Slack could be planned from the start, where a further stripe has 3 s to find its sources |
+| Any hosts | The busiest holders' six stripes end 4.5 s after the closing at this scale, on full links | Fewer copies or bytes. Both are settings |
+| Constant, uneven rates | The slowest nodes end last, with 7 stripes at 0.22 of their link. 24 of them lag for 5 s although they keep to the plan, and 3.2 stripes per node are dropped | The second plan had corrected the speeds, and is gone. Why they lag was not traced |
+| `600-freeze` | The last endorsement comes 17 s after the closing, and the cut at 21 s. The busiest nodes hold 16 stripes, and the median 13 | The timeouts of the frozen labs' incomplete updates start only after the transfer |
