@@ -134,6 +134,8 @@ These runs accepted all timely honest updates, but for one real lab on the slowe
 |---|---|---|---|
 | `scale/201-stalling-hosts`, simulated: cut; sync time | 7.3 to 8.1; 11.3 to 12.1 | 6.6 to 7.0; 8.0, 8.2, **8.7** | 8.5 |
 | `scale/201-uneven-hosts`, simulated: cut; sync time; updates received | 15.5; 18.0; 66 | **16.4 to 16.6; 18.6 to 18.8**; 62 | |
+| `scale/600-ordinary-day`, simulated, seed 2: cut; sync time; GB at the median node | 6.3; 7.6; 0.87 | **6.8; 8.1**; 0.75 | |
+| `transfer/freeze`; `censor`; `wrong-results`; `fetch-only`, simulated, seed 1. Before is the worst of three seeds of 0.5.0, and one for the last | 49.0; 53.9; 50.4; 54.4 | 48.0; 51.7; 49.7; 51.1 | |
 | `scale/600-freeze`, simulated, at the first commit of this work | 25.5 | 24.6 | |
 | 600 real nodes divided by 16, on the same hosts as 0.5.0: cut; median model; events | 10.6; 15.0; 12,500 | **10.2**; 11.9; 7,400 | A model at 8.4 |
 
@@ -145,5 +147,6 @@ These runs accepted all timely honest updates, but for one real lab on the slowe
 |---|---|---|
 | Real hosts | The median downlink is 0.81 to 0.97 full until 4 s after the closing, and 0.59 to 0.71 for the 4 s that follow. A node receives 76 MB, and its planned stripes are about 53 | That run had no trace. In the previous one the last 4 s were reserve stripes of 2 s each, from few sources whose CPUs were aggregating. Slack could be planned from the start, where a further stripe has 3 s to find its sources |
 | Any hosts | The busiest holders' six stripes end 4.5 s after the closing at this scale, on full links | Fewer copies or bytes. Both are settings |
+| Constant, even links | The simulated ordinary day at 600 lost 0.5 s | Not traced. At 120 nodes, reserve stripes and the order by stripes each took a few percent from the busiest holders' links |
 | Constant, uneven rates | The slowest nodes end last, with 7 stripes at 0.22 of their link. 24 of them lag for 5 s although they keep to the plan, and 3.2 stripes per node are dropped | The second plan had corrected the speeds, and is gone. Why they lag was not traced |
 | `600-freeze` | The last endorsement comes 17 s after the closing, and the cut at 21 s. The busiest nodes hold 16 stripes, and the median 13 | The timeouts of the frozen labs' incomplete updates start only after the transfer |
