@@ -40,7 +40,8 @@ By that rate four full nodes exceed 60 s at about 2,600 labs, of which `genesis 
 The second row is the [early advice on uneven links](bugs/bug-uneven-links-fetch-spare-pieces.md), which also showed at 600. In the third the labs still publish 9.9 s before the deadline, and have the model 6.4 s after it.
 
 **Not shown: f faulty nodes of 1,000.** The simulator's work is cubic in the full nodes. A run with 300 equivocators and a partition of 30% exceeded 32 GB after 90 CPU-minutes.
-One with f censors was ended after 160 CPU-minutes, without a decision. The same scenario takes 80 CPU-seconds at 120 full nodes, so that says nothing about the protocol.
+One with f censors ended after 160 CPU-minutes without a decision, and one with 30% frozen after 150 without a report. The censors take 80 CPU-seconds at 120 full nodes, so the simulator alone may explain that.
+A slow round is not ruled out.
 
 **The next limit is near 2,000 full nodes** (computed from the layouts, two seeds). With f exempt nodes, the busiest node has these payload links, of the 112 that the transport allows.
 
