@@ -32,7 +32,7 @@ Drawing primary holders in proportion to capacity would save about 2.5 s on thes
 | The plan prefers stripes that were fetched in advance | The f fastest of 200 freeze, on links that need spare pieces | 36 lost | None; the cut after 42.6 s |
 | A lead that overlaps the primary pieces | 110 uneven links of 4 Mbit/s | 22.9 s; 9.6 MB | 17.6 s; 5.6 MB |
 
-With the f fastest of 600 frozen at the deadline, all 599 updates counted. The cut came after 33 s and the model after 37 s, and the median node received 3.7 GB. That run precedes the changes to the transfer.
+With the f fastest of 600 frozen at the deadline, all 599 updates counted. The cut came after 34 s and the model after 36 s, and the median node received 3.7 GB. Another seed, before the changes to the transfer, took 37 s.
 
 ## Wrong guesses
 
@@ -49,6 +49,7 @@ With the f fastest of 600 frozen at the deadline, all 599 updates counted. The c
 | Case | Measured | Cause |
 |---|---|---|
 | Uneven links | 9.1 s from the publishes to the cut | A drawn ring gives every regular node five stripes, which take 8.3 s at 715 Mbit/s. The mean capacity would carry them in under 6 s |
+| Also 120 absent labs | 13.4 s and 0.96 GB, of which 12.3 s precede the cut | 192 nodes are exempt, so each stripe needs 51 copies among 408 nodes: 10.2 s at the slowest of them, computed |
 | A node's first round | A lead of half a period | It assumes 1 Mbit/s until it has timed an upload |
 | The round after a mass failure | A lead of up to half a period | The measured transfer cannot tell a fault from slow links until the next round |
 | Pieces of a few kB | Substitutes reach about 0.7 of their rate | Frames and events. The estimate counts on 0.75, and the rest of the margin is the last fifth of the grace period |
