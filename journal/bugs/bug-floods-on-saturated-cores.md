@@ -1,6 +1,6 @@
 # Floods on saturated cores cost updates and time
 
-Status: open for the time of a round under `fork_bomb`, `frame`, `event_flood` and `repeat_messages`
+Status: open for the slowdown. No flood has exceeded 45 s since the last change below
 
 - **Found by:** the runs of [every adversary](../every-adversary.md#150-real-processes) on 150 real processes.
 - **How it shows:** 150 real full nodes ran on 8 cores of a shared machine, with `--scale 64` and the [rules for saturated CPUs](bug-saturated-cpus-empty-a-round.md).
@@ -137,6 +137,22 @@ Nine rounds of 150 real nodes under `fork_bomb` took 38 to 42 s, and three under
 
 ## Release 0.5.0 beside 0.4.0
 
-[Three alternating runs](../../docs/performance.md#floods) show no general gain. One run of `repeat_messages` broke promise 4: 60 s after the deadline, seven nodes had no model and one had no decision.
+Three alternating runs showed no general gain. One run of `repeat_messages` broke promise 4: 60 s after the deadline, seven nodes had no model and one had no decision.
 Its three runs took 56 to 60 s, where a development build had taken 29 to 38 s on another day. That difference is not traced. `frame` is slower than in 0.4.0 in every run.
 The CPUs waited 7, 19 and 2 s for the host in the runs of 0.5.0, and 151, 30 and 81 s in those of 0.4.0. The run with 151 s has seven of the eight updates that 0.4.0 lost, and both of its violations.
+
+## The regression was the holders' plan
+
+`perf` on 24 of the 150 nodes found a cost that 0.5.0 had added. Every poll in which any creator began or ceased to lag searched for substitutes again, two or three times, on the event loop. With 49 failing holders the searches run
+to their limit. They took 13.5% of the samples under `repeat_messages`, and 4.5% under `frame`. The rest of the profile is flat: half of it is sockets, TLS and context switches, and a tenth handshakes. 0.4.0 was not profiled, so this may not be the whole difference.
+
+A saturated node now plans at most once per half of its processing delay, with one search fewer. Those shares fell to 7.7 and 3.3%. Whole stripes and early attestations came at the same time, and their gains are not separated.
+[Three runs of each flood](../../docs/performance.md#floods) took at most 43 s, and 0.5.0 up to 87 s. The machine's other load varied: the code before these changes took 53 s under `repeat_messages` and 40 s under `frame` in an earlier hour.
+One further run under `frame`, with a period of 1 minute, `--trace`, debug logs and tests on the same cores, lost one update as `missing`.
+
+| Attempt, with 100 nodes under `frame` on 4 cores, one pair of runs each | Result |
+|---|---|
+| Rarer steps of dispersal, and rarer announcements of chunks and results, under lag | 18% fewer control messages of dispersal, and no shorter round. Not kept |
+| A timer slack of 12 instead of 2 ms | 12% less CPU time, and 31 instead of 34 s. Not kept: it would delay an idle node's timers, and changing it under load stops all threads, for as long as one is in an fsync |
+
+**Open.** `frame` and `fork_bomb` have 17 s of margin on this host, and no slower one was tried. Under `fork_bomb`, the scans of pending events take 12%. In a stalled round a node also opens about four links per second.
